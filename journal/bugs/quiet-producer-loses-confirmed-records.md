@@ -1,0 +1,30 @@
+# quiet-producer-loses-confirmed-records
+
+**Status:** open, no time. **Kind:** A.
+
+**Feature:** producing. **Title:** An idempotent librdkafka that was silent for days can lose confirmed records.
+
+**What is left:** If a partition has forgotten an idempotent producer, after one to two days of silence there or after an eviction, and refuses its next batch for a moment, it can store the one behind that. Librdkafka then confirms both, and the first is lost. Set `max.in.flight=1`.
+
+**Met:** in one fault.
+
+**Test:** `quiet-producer-loses-confirmed-records`, `evicted-producer-loses-confirmed-records`.
+
+**Found by:** an independent check of 0.5.0, the second.
+
+**How it shows.** Eight producers of librdkafka 2.16.2 have each written once to a partition of two replicas. The follower restarts cleanly while they send six records of 600 KB each, over a line of 40 Mbit/s.
+All 48 are confirmed, and 3 to 9 are in no log. The status is Healthy. That breaks P2, P7 and P12. 0.4.0 has it too.
+
+In the first case both clocks of every broker have advanced by 50 hours in between. In the second no clock is touched, and 200,000 other producers have written once, under the default budget.
+With 20 hours, or 50,000 producers, nothing is lost.
+
+**The cause.** `Producers::check` (`storage/src/log/producers.rs`) takes any sequence for the next if it does not know the producer, and the expired or the evicted ids cover it.
+So one batch gets NOT_ENOUGH_REPLICAS, the follower returns, and the batch behind it on the same connection is stored. Librdkafka takes a success for that of all earlier batches, and never sends the first again.
+A leader guards against that habit (`owed` in `partitions/src/writes.rs`), but only for transactional batches.
+
+The following was only read. Any retriable refusal should do, such as that of a new leader whose metadata is late. The ids are covered up to the highest of each giver, so a producer that has never written to
+the partition is exposed too, once a younger one has expired there. Java confirms no batch by another's answer, but its first would come after its second, or fail.
+
+The cases use large records so that librdkafka has several batches in flight. Its debug log showed one in flight at a time with batches of 99 records.
+
+**A fix to try.** Treat such a producer as one that has [outlived its topic](recreated-for-producer.md): refuse its batch once, and let it begin with the one that it shows to be its earliest (`Gaps::lets_begin`).

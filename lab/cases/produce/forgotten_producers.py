@@ -1,0 +1,114 @@
+"""Idempotent producers that a partition has forgotten, and that write there again."""
+
+import time
+
+from confluent_kafka import KafkaException, Producer
+from shoal_rig.broker import Harm
+from shoal_rig.codec import batch, pack
+from shoal_rig.shell import sh, until
+from support.placement import move, place_with_configs, stock
+from support.requests import in_bulk, produce_frame, put
+from support.rig import FAULT, case, frame
+
+HOUR_S = 3600
+PRODUCERS, RECORDS, RECORD_BYTES = 8, 6, 600_000
+
+
+def with_both_clocks(cluster):
+    """Makes `clock_s` of `Cluster.harm` advance both of a broker's clocks, as the passing of time does."""
+    wall, both = "clock == CLOCK_REALTIME ||", "clock == CLOCK_MONOTONIC || clock == CLOCK_REALTIME ||"
+    (source := cluster.folder / "harm.c").write_text(Harm.SOURCE.read_text().replace(wall, both))
+    sh(f"cc -shared -fPIC -o {cluster.folder}/harm.so {source} -ldl")
+
+
+def let_hours_pass(cluster, *hours):
+    for passed in hours:
+        time.sleep(3)
+        for broker in cluster.running:
+            cluster.harm(broker, clock_s=passed * HOUR_S)
+        time.sleep(3)
+        assert cluster.healthy()
+
+
+def producers_that_have_written(cluster):
+    cluster.segment(3), cluster.grow(3)
+    place_with_configs(cluster, "t", [1, 2])
+    producers = [Producer(stock(cluster, enable_idempotence=True)) for _ in range(PRODUCERS)]
+    for producer in producers:
+        producer.produce("t", b"first")
+        assert producer.flush(20) == 0
+    return producers
+
+
+def lost_in_a_restart(cluster, producers):
+    """Each sends a few large records over a shared line of 40 Mbit/s, while the follower is stopped and started."""
+    confirmed = []
+
+    def note(error, record):
+        error or confirmed.append(record.value().split()[0].decode())
+
+    leader, replicas = cluster.layout("t")
+    (follower,) = set(replicas) - {leader}
+    sh("tc qdisc add dev br0 root tbf rate 40mbit burst 200k latency 20ms")
+    cluster.stop(follower)
+    for name, producer in enumerate(producers):
+        for number in range(RECORDS):
+            producer.produce("t", f"{name}-{number} ".ljust(RECORD_BYTES, "."), on_delivery=note)
+    time.sleep(6), cluster.start(follower)
+    assert not any([producer.flush(60) for producer in producers]), "some records have no outcome"
+    sh("tc qdisc del dev br0 root")
+    assert cluster.healthy()
+    missing = set(confirmed) - {line.split()[0] for line in cluster.read("t")}
+    return missing and f"{len(missing)} of {len(confirmed)} confirmed records are not in the log"
+
+
+@case(fails="confirmed records are not in the log")
+def quiet_producer_loses_confirmed_records(cluster):
+    """P2, P12. Idempotent producers of librdkafka are silent for 50 hours, and write again while a follower restarts.
+
+    In the control they are silent for 20 hours.
+    """
+    with_both_clocks(cluster)
+    producers = producers_that_have_written(cluster)
+    let_hours_pass(cluster, *((25, 50) if FAULT else (10, 20)))
+    return lost_in_a_restart(cluster, producers)
+
+
+@case(fails="confirmed records are not in the log")
+def evicted_producer_loses_confirmed_records(cluster):
+    """P2, P12. The same with no time passing, after 200,000 other producers have written once. The control has 50,000."""
+    producers = producers_that_have_written(cluster)
+    for _ in range(20 if FAULT else 5):
+        ids = in_bulk([frame(22, 0, pack("hi", -1, 0))] * 10_000)
+        in_bulk(produce_frame(batch(b"k", b"v", producer=(int.from_bytes(it[10:18]), 0, 0))) for it in ids)
+    assert not FAULT or until(5, lambda: cluster.metrics(1)["evicted_producers_total"]), "nobody was evicted"
+    return lost_in_a_restart(cluster, producers)
+
+
+@case(fails="cannot write")
+def quiet_producer_dies_at_a_new_replica(cluster):
+    """P15, P114. No fault. Two producers of librdkafka are silent for 50 hours, and others replace their latest values.
+    The compacted partition then moves to other brokers. In the control they are silent for 20 hours."""
+
+    def trouble_of_a_write(producer, key):
+        outcomes = []
+        producer.produce("t", b"v", key, on_delivery=lambda error, _: outcomes.append(error))
+        try:
+            return "no outcome in 40 s" if producer.flush(40) else outcomes[0] and outcomes[0].name()
+        except (KafkaException, SystemError) as raised:  # The wrapper can raise a fatal error amid a record's report.
+            error = (raised.__cause__ or raised).args[0]
+            return error.name() + ", which is fatal" * error.fatal()
+
+    with_both_clocks(cluster), cluster.grow(6)
+    place_with_configs(cluster, "t", [1, 2, 3], "cleanup.policy=compact segment.ms=1000")
+    keys = {"one with no value left": [b"k"], "one with an old value left": [b"own", b"k"]}
+    producers = {name: Producer(stock(cluster, enable_idempotence=True)) for name in keys}
+    assert not any(trouble_of_a_write(producers[name], key) for name in keys for key in keys[name])
+    let_hours_pass(cluster, *((25, 50) if FAULT else (10, 20)))
+    for _ in range(4):
+        assert put(cluster, "t", batch(b"k", b"later"))
+        time.sleep(2)
+    assert until(20, lambda: cluster.read("t").count("v") == 1), "nothing was compacted"
+    move(cluster, "t", [4, 5, 6])
+    troubles = {name: trouble_of_a_write(producer, b"k") for name, producer in producers.items()}
+    return "; ".join(f"{name} cannot write: {trouble}" for name, trouble in troubles.items() if trouble)
