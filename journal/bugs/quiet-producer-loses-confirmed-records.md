@@ -4,11 +4,11 @@
 
 **Feature:** producing. **Title:** An idempotent librdkafka that was silent for days can lose confirmed records.
 
-**What is left:** If a partition has forgotten an idempotent producer, after one to two days of silence there or after an eviction, and refuses its next batch for a moment, it can store the one behind that. Librdkafka then confirms both, and the first is lost. Set `max.in.flight=1`.
+**What is left:** If a partition has forgotten an idempotent producer, after one to two days of silence there or after an eviction, and refuses its next batch for a moment, it can store the one behind that. Librdkafka then confirms both, and the first is lost, unless `max.in.flight=1` is set. Java fails the first.
 
 **Met:** in one fault.
 
-**Test:** `quiet-producer-loses-confirmed-records`, `evicted-producer-loses-confirmed-records`.
+**Test:** `quiet-producer-loses-confirmed-records`, `evicted-producer-loses-confirmed-records`, `quiet-producer-of-java-fails-in-a-failover`.
 
 **Found by:** an independent check of 0.5.0, the second.
 
@@ -22,9 +22,13 @@ With 20 hours, or 50,000 producers, nothing is lost.
 So one batch gets NOT_ENOUGH_REPLICAS, the follower returns, and the batch behind it on the same connection is stored. Librdkafka takes a success for that of all earlier batches, and never sends the first again.
 A leader guards against that habit (`owed` in `partitions/src/writes.rs`), but only for transactional batches.
 
-The following was only read. Any retriable refusal should do, such as that of a new leader whose metadata is late. The ids are covered up to the highest of each giver, so a producer that has never written to
-the partition is exposed too, once a younger one has expired there. Java confirms no batch by another's answer, but its first would come after its second, or fail.
+**How far it reaches.** Three replicas lost 4 of 48 while two restarted. The ids are covered up to the highest of each giver, so producers that had never been silent, and were new to the partition, lost 6 of 48 once younger
+ones had expired there. With `max.in.flight=1` nothing was lost. Each of those was run once. By the code any retriable refusal will do, such as that of a new leader whose metadata is late.
+
+Java confirms no batch by another's answer. But with three replicas and one paused leader, its next batch can reach the successor first, and is stored. The earlier one then fails with UNKNOWN_SERVER_ERROR, which breaks P15.
+That case holds if Java does not learn of the successor before the pause ends.
 
 The cases use large records so that librdkafka has several batches in flight. Its debug log showed one in flight at a time with batches of 99 records.
 
 **A fix to try.** Treat such a producer as one that has [outlived its topic](recreated-for-producer.md): refuse its batch once, and let it begin with the one that it shows to be its earliest (`Gaps::lets_begin`).
+To keep `owed` for every idempotent batch would not help Java, whose earlier batch is at another broker.

@@ -1,17 +1,53 @@
 """Idempotent producers that a partition has forgotten, and that write there again."""
 
+import os
+import signal
+import subprocess
+import sys
 import time
 
 from confluent_kafka import KafkaException, Producer
 from shoal_rig.broker import Harm
 from shoal_rig.codec import batch, pack
 from shoal_rig.shell import sh, until
+from support.paths import OLD_PYTHON, TARGET
 from support.placement import move, place_with_configs, stock
 from support.requests import in_bulk, produce_frame, put
 from support.rig import FAULT, case, frame
+from support.stock_clients import server_list
 
 HOUR_S = 3600
 PRODUCERS, RECORDS, RECORD_BYTES = 8, 6, 600_000
+JAVA = """import java.util.*;
+import org.apache.kafka.clients.producer.*;
+import org.apache.kafka.common.serialization.StringSerializer;
+
+public class Lines {
+    public static void main(String[] seeds) {
+        Map<String, Object> settings = Map.of("bootstrap.servers", seeds[0], "metadata.max.age.ms", 2000);
+        var producer = new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer());
+        for (var lines = new Scanner(System.in); lines.hasNext(); ) {
+            String topic = lines.next(), value = lines.next();
+            producer.send(new ProducerRecord<>(topic, value), (at, error) -> System.out.println(value + " " + error));
+        }
+    }
+}
+"""
+AIOKAFKA = """import asyncio, sys
+from aiokafka import AIOKafkaProducer
+
+async def main():
+    producer = AIOKafkaProducer(bootstrap_servers=sys.argv[1], enable_idempotence=True)
+    await producer.start()
+    while size := await asyncio.to_thread(sys.stdin.readline):
+        try:
+            await asyncio.wait_for(producer.send_and_wait("t", bytes(int(size))), 60)
+            print("ok", flush=True)
+        except Exception as error:
+            print(type(error).__name__, flush=True)
+
+asyncio.run(main())
+"""
 
 
 def with_both_clocks(cluster):
@@ -83,6 +119,55 @@ def evicted_producer_loses_confirmed_records(cluster):
         in_bulk(produce_frame(batch(b"k", b"v", producer=(int.from_bytes(it[10:18]), 0, 0))) for it in ids)
     assert not FAULT or until(5, lambda: cluster.metrics(1)["evicted_producers_total"]), "nobody was evicted"
     return lost_in_a_restart(cluster, producers)
+
+
+def talk_to(line, **environment):
+    pipes = dict(stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)
+    return subprocess.Popen(line, env=os.environ | environment, text=True, bufsize=1, **pipes)
+
+
+@case(fails="UnknownServerException", flaky=True)
+def quiet_producer_of_java_fails_in_a_failover(cluster):
+    """P15. With three replicas, Java is silent for 50 hours. Its next record goes to a leader that has just been paused,
+    and the one after that to the successor. In the control it is silent for 20 hours."""
+    with_both_clocks(cluster), cluster.grow(3)
+    place_with_configs(cluster, "t", [1, 2, 3])
+    (source := cluster.folder / "Lines.java").write_text(JAVA)
+    java = talk_to(["java", "-XX:-UsePerfData", "-cp", f"{TARGET}/java-client/*", source, server_list(cluster)])
+    print("t first", file=java.stdin)
+    assert java.stdout.readline() == "first null\n"
+    let_hours_pass(cluster, *((25, 50) if FAULT else (10, 20)))
+    for broker in 1, 2, 3:  # Java needs a connection to the leader, and another over which to ask for metadata.
+        place_with_configs(cluster, f"at{broker}", [broker])
+        print(f"at{broker} connects", file=java.stdin)
+        assert java.stdout.readline() == "connects null\n"
+    leader = cluster.running[cluster.leader("t")]
+    leader.send_signal(signal.SIGSTOP), print("t second", file=java.stdin), time.sleep(10)
+    print("t third", file=java.stdin), time.sleep(2), leader.send_signal(signal.SIGCONT)
+    outcomes = [java.stdout.readline().strip() for _ in range(2)]
+    return "; ".join(it[:90] for it in outcomes if not it.endswith(" null"))
+
+
+@case(fails="OutOfOrderSequenceNumber")
+def refused_first_batch_is_forgotten_in_a_restart(cluster):
+    """P100. The first record of an idempotent aiokafka is too large. The leader restarts, and a small one follows.
+
+    The control has no restart.
+    """
+    cluster.grow(3)
+    place_with_configs(cluster, "t", [1, 2, 3], "max.message.bytes=10000")
+    producer = talk_to([sys.executable, "-c", AIOKAFKA, server_list(cluster)], **OLD_PYTHON)
+
+    def outcome_of(size):
+        print(size, file=producer.stdin)
+        return producer.stdout.readline().strip()
+
+    assert (refusal := outcome_of(20_000)) == "MessageSizeTooLargeError", refusal
+    if FAULT:
+        cluster.stop(1), cluster.start(1)
+        assert cluster.healthy()
+    outcomes = [outcome_of(10) for _ in range(2)]
+    return outcomes != ["ok", "ok"] and f"its next two records end with {outcomes}"
 
 
 @case(fails="cannot write")
