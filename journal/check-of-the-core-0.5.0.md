@@ -8,11 +8,11 @@ The cases are in `lab/cases/produce/forgotten_producers.py`.
 
 | Bug | Case | Failed | Its control held | 0.4.0 |
 |---|---|--:|--:|---|
-| [Confirmed records are lost](bugs/quiet-producer-loses-confirmed-records.md) | `quiet-producer-loses-confirmed-records` | 4 of 4 | 3 of 3 | fails |
-| | `evicted-producer-loses-confirmed-records` | 4 of 4 | 3 of 3 | fails |
-| | `quiet-producer-of-java-fails-in-a-failover` | 3 of 4 | 2 of 2 | not run in this form |
-| [A new replica ends a producer](bugs/quiet-producer-dies-at-a-new-replica.md) | `quiet-producer-dies-at-a-new-replica` | 3 of 3 | 3 of 3 | fails |
-| [A refusal is forgotten](bugs/refused-first-batch-is-forgotten-in-a-restart.md) | `refused-first-batch-is-forgotten-in-a-restart` | 2 of 2 | 2 of 2 | fails |
+| [Confirmed records are lost](bugs/quiet-producer-loses-confirmed-records.md) | `quiet-producer-loses-confirmed-records` | 5 of 5 | 3 of 3 | fails |
+| | `evicted-producer-loses-confirmed-records` | 5 of 5 | 3 of 3 | fails |
+| | `quiet-producer-of-java-fails-in-a-failover` | 4 of 5 | 2 of 2 | not run in this form |
+| [A new replica ends a producer](bugs/quiet-producer-dies-at-a-new-replica.md) | `quiet-producer-dies-at-a-new-replica` | 4 of 4 | 3 of 3 | fails |
+| [A refusal is forgotten](bugs/refused-first-batch-is-forgotten-in-a-restart.md) | `refused-first-batch-is-forgotten-in-a-restart` | 3 of 3 | 2 of 2 | fails |
 
 Days pass in these cases by a leap of both the wall clock and the monotonic clock of every broker. A leap of one alone ages nothing.
 
