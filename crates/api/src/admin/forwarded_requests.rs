@@ -104,8 +104,9 @@ impl ForwardedRequest {
         };
         if self.is_unrepeatable && self.outcomes.iter().any(may_be_done) {
             let why = "This part may be older than a change that it would undo, so it did nothing; send it again alone.";
-            for &(token, _) in &self.fenced {
-                self.outcomes[place(token)] = Err(Failure::new(ErrorCode::PolicyViolation, why));
+            let refusals = self.outcomes.iter_mut().filter_map(|it| it.as_mut().err());
+            for refusal in refusals.filter(|it| it.code == ErrorCode::NotController) {
+                *refusal = Failure::new(ErrorCode::PolicyViolation, why);
             }
         }
     }
