@@ -8,7 +8,7 @@
 
 **Met:** in one fault.
 
-**Test:** `thinly-split-send-loses-records`, `kafkajs-commits-half-a-split-send`, `stock-kafkajs-in-exact-histories`.
+**Test:** `one-move-tears-a-thinly-split-send`, `split-sends-lose-records-in-a-rolling-restart`, `thinly-split-send-loses-records`, `kafkajs-commits-half-a-split-send`, `stock-kafkajs-in-exact-histories`.
 
 **On Kafka:** `thinly-split-send-loses-records` lost 4 of 40,056 confirmed records, and 5 of 22,278 on Shoal. In `kafkajs-commits-half-a-split-send` 6 of 12 transactions lacked a record, and 12 on Shoal.
 

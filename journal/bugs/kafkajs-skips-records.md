@@ -8,7 +8,7 @@
 
 **Met:** in one fault.
 
-**Test:** `thinly-split-send-skips-records`.
+**Test:** `thinly-split-send-skips-records`, `split-sends-lose-records-in-crashes`.
 
 **On Kafka:** `kafkajs-skips-records` lost 12 of 23,208 confirmed records on three brokers. Shoal's guard makes that case hold, and its thinly split form lost 2 of 40,812 on six.
 

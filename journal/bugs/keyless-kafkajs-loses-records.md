@@ -8,7 +8,7 @@
 
 **Met:** in one fault.
 
-**Test:** `keyless-kafkajs-loses-records`.
+**Test:** `keyless-kafkajs-loses-records`, `keyless-kafkajs-stores-twice`.
 
 **On Kafka:** `keyless-kafkajs-loses-records` lost 54 records and stored 51 twice. On Shoal it was 51 and 55.
 

@@ -82,7 +82,7 @@ def reset_sender():
     sh(f"ss -K dst {host(1)} dport = 9092 > /dev/null; nft flush ruleset")
 
 
-@case
+@case(fails=r"confirmed records [1-9]\d* are lost", flaky=True)
 def keyless_kafkajs_stores_twice(cluster):
     """P12. Sends of 20 records without keys go to nine partitions, and one broker's connections are reset. The control has keys."""
     return judge_keyless(cluster, reset_sender)

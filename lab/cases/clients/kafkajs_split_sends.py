@@ -126,14 +126,14 @@ def split_sends_through(cluster, stop):
     return wrong and f"confirmed records are lost, or sends fail for no reason: {wrong}"
 
 
-@case
+@case(fails="confirmed records are lost", flaky=True)
 def split_sends_lose_records_in_a_rolling_restart(cluster):
     """P2. Seven producers of KafkaJS write with and without keys, idempotence and parallel sends, while each broker is restarted.
     Each must go on, and one that sends a record at a time must see no error."""
     return split_sends_through(cluster, cluster.stop)
 
 
-@case
+@case(fails="confirmed records are lost", flaky=True)
 def split_sends_lose_records_in_crashes(cluster):
     """The same, but the brokers are killed."""
     return split_sends_through(cluster, lambda broker: (cluster.end(broker), time.sleep(3)))
@@ -207,6 +207,19 @@ def thinly_split_send_loses_records(cluster):
 def thinly_split_send_skips_records(cluster):
     """The same, but they are killed."""
     return kafkajs_loses_records(cluster, lambda broker: (cluster.end(broker), time.sleep(3)), brokers=6)
+
+
+@case(ci=True, fails="the send was confirmed, and")
+def one_move_tears_a_thinly_split_send(cluster):
+    """P2. Each of three brokers leads one partition, and each send goes to all three. One leader moves between two sends."""
+    cluster.grow(3), lay_out(cluster, "t", [1, 2, 3], [2, 3, 1], [3, 1, 2])
+    step = kafkajs([1, 2, 3])
+    assert step("send(to('t', 'early', 0, 1, 2))") == "ok"
+    FAULT and lead(cluster, [2, 1, 3])
+    time.sleep(1)
+    said = step("send(to('t', 'late', 0, 1, 2))")
+    missing = sorted({f"late{n}" for n in range(3)} - set(cluster.read("t")))
+    return said == "ok" and missing and f"the send was confirmed, and {missing} are not in the log"
 
 
 @case(ci=True)
