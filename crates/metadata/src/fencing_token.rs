@@ -44,12 +44,16 @@ pub struct Caller {
 }
 
 impl Caller {
+    pub fn may(&self, image: &Image, operation: Operation, kind: ResourceKind, name: &str) -> bool {
+        image.access().allows(&self.principal, self.host, operation, kind, name)
+    }
+
     /// The kind of resource on which it lacks the right for this request, if any. A topic that is gone needs none, and is
     /// found unknown.
     pub fn lacks_right(&self, image: &Image, admin: &Admin) -> Option<ResourceKind> {
         use Operation::*;
         let lacks = |operation, kind, name: &str| {
-            (!image.access().allows(&self.principal, self.host, operation, kind, name)).then_some(kind)
+            (!self.may(image, operation, kind, name)).then_some(kind)
         };
         let on_cluster = |operation| lacks(operation, ResourceKind::Cluster, ResourceKind::CLUSTER_NAME);
         let on_topic = |operation, id| lacks(operation, ResourceKind::Topic, &image.topic(id)?.name);

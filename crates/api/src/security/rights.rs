@@ -191,6 +191,6 @@ impl Rights {
 
     /// For what only decides how much is shown, and so is no denial.
     pub fn may(&self, image: &Image, operation: Operation, kind: ResourceKind, name: &str) -> bool {
-        self.bound().is_none_or(|it| image.access().allows(&it.principal, it.host, operation, kind, name))
+        self.bound().is_none_or(|it| it.may(image, operation, kind, name))
     }
 }

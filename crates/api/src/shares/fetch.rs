@@ -155,6 +155,7 @@ impl Api {
             Ok(Request {
                 connection,
                 account,
+                caller: to.rights.caller(),
                 group,
                 member,
                 step,

@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use shoal_base::{Account, Moment, Now, PartitionId, mark};
 use shoal_kafka_codec::ErrorCode;
-use shoal_metadata::{Image, Topic};
+use shoal_metadata::{Caller, Image, Operation, ResourceKind, Topic};
 use shoal_partitions::{Arrival, Claim, ConnectionId, Reader, ReplicaHandle, code_of};
 
-use super::queue::{Awaited, LOCK_BYTES, QUEUE_BYTES, Queue};
+use super::queue::{Awaited, LOCK_BYTES, QUEUE_BYTES, Queue, QueueKey};
 use super::taking::{Budget, Supply, Taking};
 use super::window::SessionId;
 use super::{
@@ -19,9 +19,12 @@ use super::{
 
 /// For the coordinator, which has a successor well within this. The request then fails, and the member keeps its other locks.
 const COORDINATOR_TIMEOUT: Duration = Duration::from_secs(5);
+/// Of a fetch whose session holds a last delivery.
+const SHORTEST_WAIT: Duration = Duration::from_millis(2);
 
 pub struct Pending {
     connection: ConnectionId,
+    caller: Option<Caller>,
     session: SessionId,
     group: Arc<str>,
     arrival: Arrival,
@@ -47,9 +50,7 @@ impl Dispatcher {
         if let Some(displaced) = self.sessions.displaced_by(&request) {
             self.end_session(now.at, replicas.image(), displaced);
         }
-        let mut newcomers =
-            Vec::from_iter(request.added.iter().copied().filter(|it| !self.sessions.has(&request, it)));
-        newcomers.sort_unstable();
+        let newcomers = self.sessions.newcomers(&request);
         let session = match self.sessions.admit(&request, &mut self.room) {
             Ok(session) => session,
             Err(error) => return self.answers.push_back((request.connection, Err(error))),
@@ -69,6 +70,7 @@ impl Dispatcher {
         let deadline = now.at + request.fetch.map_or(COORDINATOR_TIMEOUT, |it| it.max_wait);
         let mut pending = Pending {
             connection,
+            caller: request.caller,
             session,
             group,
             arrival,
@@ -90,13 +92,19 @@ impl Dispatcher {
         if request.step == SessionStep::Close {
             self.end_session(now.at, image, session);
         }
-        if let Some(fetch) = request.fetch {
+        if let Some(mut fetch) = request.fetch {
+            // A client that fetches ahead would lose this answer too. Its verdict cannot be sent while its fetch waits here.
+            if let Some(since) = self.holds_last_delivery(session) {
+                mark!("shares: a session that holds a last delivery gets nothing else");
+                fetch.max_records = 0;
+                pending.deadline = pending.deadline.min(now.at + ((now.at - since) / 4).max(SHORTEST_WAIT));
+            }
             earlier.into_iter().for_each(|it| self.stop_waiting(now.at, image, it));
             let served = named.partition_point(|it| Some(*it) <= last_served);
             named.rotate_left(served);
             let mut wanted = Vec::new();
             for named in named {
-                let (partition, is_newcomer) = (find(named), newcomers.binary_search(&named).is_ok());
+                let (partition, is_newcomer) = (find(named), newcomers.contains(&named));
                 match partition.and_then(|it| {
                     self.queue_for(now.at, replicas, request.account, &pending.group, it, is_newcomer)
                 }) {
@@ -124,6 +132,15 @@ impl Dispatcher {
         } else if is_hurried {
             self.fill(now, replicas, id);
         }
+    }
+
+    /// Since when.
+    fn holds_last_delivery(&mut self, id: SessionId) -> Option<Moment> {
+        let session = self.sessions.get(id)?;
+        let ((partition, offset), since) = session.last_delivery?;
+        let tenure = self.queues.get_mut(&(partition, session.group.clone())).and_then(Queue::tenure);
+        session.last_delivery.take_if(|_| tenure.is_none_or(|it| !it.window.is_held_by(offset, id)));
+        session.last_delivery.and(Some(since))
     }
 
     fn acknowledge(
@@ -216,6 +233,7 @@ impl Dispatcher {
                 let session = self.sessions.get(pending.session).expect("its fetches end with it");
                 session.last_served = Some(named);
                 session.locked_in.insert(partition);
+                session.last_delivery = budget.last_delivery.map(|it| (it, now.at));
             } else if let Err(error) = supply {
                 pending.refuse(named, Some(partition), error);
                 has_failed = true;
@@ -312,7 +330,9 @@ impl Dispatcher {
                 tenure.awaited.retain(|it| it.request != id);
             }
             if let Some(&(_, may_leave)) = promise {
-                let until = (may_leave && is_awaited).then_some(now + lock);
+                let denial = pending.caller.as_ref().and_then(|it| denial(image, it, &key));
+                part.error = part.error.or(denial);
+                let until = (may_leave && is_awaited && denial.is_none()).then_some(now + lock);
                 delivery
                     .locked
                     .iter()
@@ -326,6 +346,15 @@ impl Dispatcher {
         }
         self.answers.push_back((pending.connection, Ok(Answer { lock, parts: pending.parts })));
     }
+}
+
+/// A right may have been taken back while the records waited for their coordinator.
+fn denial(image: &Image, caller: &Caller, (id, group): &QueueKey) -> Option<ErrorCode> {
+    let may_read = |kind, name| caller.may(image, Operation::Read, kind, name);
+    let may = may_read(ResourceKind::Group, group)
+        && image.topic(id.topic).is_none_or(|it| may_read(ResourceKind::Topic, &it.name));
+    // Clients know no other denial of a single partition.
+    (!may).then_some(ErrorCode::TopicAuthorizationFailed)
 }
 
 impl Pending {

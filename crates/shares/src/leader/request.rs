@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use shoal_base::{Account, Batch, Offset, PartitionId};
 use shoal_kafka_codec::ErrorCode;
+use shoal_metadata::Caller;
 use shoal_partitions::ConnectionId;
 use uuid::Uuid;
 
@@ -17,6 +18,8 @@ pub type Named = (Uuid, i32);
 pub struct Request {
     pub connection: ConnectionId,
     pub account: Account,
+    /// `None` is one whom no ACL binds.
+    pub caller: Option<Caller>,
     pub group: String,
     pub member: String,
     pub step: SessionStep,

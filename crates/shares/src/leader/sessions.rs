@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use shoal_base::{Account, PartitionId};
+use shoal_base::{Account, Moment, Offset, PartitionId};
 use shoal_kafka_codec::ErrorCode;
 use shoal_partitions::ConnectionId;
 
@@ -14,9 +14,16 @@ const SESSION_BYTES: usize = 4096;
 /// With its part in a fetch that waits.
 const PARTITION_BYTES: usize = 128;
 
+/// A member's id is no secret, so each user has sessions of its own. `None` is one whom no ACL binds.
+type Name = (String, Option<String>);
+
+fn name_of(request: &Request) -> Name {
+    (request.member.clone(), request.caller.as_ref().map(|it| it.principal.clone()))
+}
+
 pub struct Session {
     pub group: Arc<str>,
-    member: String,
+    name: Name,
     connection: ConnectionId,
     account: Account,
     next_epoch: i32,
@@ -25,13 +32,15 @@ pub struct Session {
     pub last_served: Option<Named>,
     /// Wherever it has had locks.
     pub locked_in: BTreeSet<PartitionId>,
+    /// The latest that it was given, and when.
+    pub last_delivery: Option<((PartitionId, Offset), Moment)>,
     pub unanswered: BTreeSet<RequestId>,
 }
 
 #[derive(Default)]
 pub struct Sessions {
     all: BTreeMap<SessionId, Session>,
-    by_name: BTreeMap<Arc<str>, BTreeMap<String, SessionId>>,
+    by_name: BTreeMap<Arc<str>, BTreeMap<Name, SessionId>>,
     by_connection: BTreeSet<(ConnectionId, SessionId)>,
     last: SessionId,
 }
@@ -79,15 +88,16 @@ impl Sessions {
         Ok(id)
     }
 
-    /// Whether the request's session already has this partition.
-    pub fn has(&self, request: &Request, named: &Named) -> bool {
-        self.find(request).is_some_and(|id| self.all[&id].partitions.contains(named))
+    /// The partitions that the request adds, and that its session lacks.
+    pub fn newcomers(&self, request: &Request) -> BTreeSet<Named> {
+        let known = self.find(request).map(|id| &self.all[&id].partitions);
+        request.added.iter().copied().filter(|it| known.is_none_or(|known| !known.contains(it))).collect()
     }
 
     pub fn remove(&mut self, id: SessionId, room: &mut Room) -> Option<Session> {
         let session = self.all.remove(&id)?;
         let members = self.by_name.get_mut(&session.group).expect("each is named");
-        if members.remove(&session.member).is_some() && members.is_empty() {
+        if members.remove(&session.name).is_some() && members.is_empty() {
             self.by_name.remove(&session.group);
         }
         self.by_connection.remove(&(session.connection, id));
@@ -96,24 +106,25 @@ impl Sessions {
     }
 
     fn find(&self, request: &Request) -> Option<SessionId> {
-        self.by_name.get(request.group.as_str())?.get(&request.member).copied()
+        self.by_name.get(request.group.as_str())?.get(&name_of(request)).copied()
     }
 
     fn open(&mut self, request: &Request, room: &mut Room) -> SessionId {
         let session = Session {
             group: request.group.as_str().into(),
-            member: request.member.clone(),
+            name: name_of(request),
             connection: request.connection,
             account: request.account,
             next_epoch: 0,
             partitions: BTreeSet::new(),
             last_served: None,
             locked_in: BTreeSet::new(),
+            last_delivery: None,
             unanswered: BTreeSet::new(),
         };
         self.last += 1;
         room.change(session.account, 0, session.bytes());
-        self.by_name.entry(session.group.clone()).or_default().insert(session.member.clone(), self.last);
+        self.by_name.entry(session.group.clone()).or_default().insert(session.name.clone(), self.last);
         self.by_connection.insert((request.connection, self.last));
         self.all.insert(self.last, session);
         self.last

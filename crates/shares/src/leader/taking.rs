@@ -29,16 +29,28 @@ pub enum Supply {
 /// What an answer still has room for.
 pub struct Budget {
     left: Fetch,
-    is_untouched: bool,
+    /// The records that it has.
+    taken: u64,
+    /// Of those, even if a batch is cut for it.
+    most: u64,
+    /// The last delivery that it is, if it is one.
+    pub last_delivery: Option<(PartitionId, Offset)>,
 }
 
 impl Budget {
     pub fn of(fetch: Fetch) -> Self {
-        Self { left: fetch, is_untouched: true }
+        Self { left: fetch, taken: 0, most: u64::MAX, last_delivery: None }
     }
 
     pub fn is_spent(&self) -> bool {
         self.left.max_records == 0
+    }
+
+    /// The answer may have so many records in all.
+    fn limit(&mut self, most: u64) {
+        let rest = most.saturating_sub(self.taken);
+        self.left.max_records = self.left.max_records.min(rest);
+        self.most = self.most.min(most);
     }
 
     /// Ends the answer, with a batch that it has begun too.
@@ -138,17 +150,17 @@ impl Taking<'_> {
     fn promise(
         &mut self,
         batch: &Batch,
-        Offer { offsets, deliveries, goes_alone }: Offer,
+        Offer { offsets, deliveries, most_together }: Offer,
         until: Offset,
     ) -> bool {
         let (header, room, left) = (batch.header(), self.room_for(&offsets), self.budget.left);
         let is_included =
             self.delivery.batches.last().is_some_and(|it| it.header().end_offset() == header.end_offset());
-        let is_first = self.budget.is_untouched;
-        let count = match length(&(offsets.start..offsets.end.min(until))) {
+        let (is_first, is_last) = (self.budget.taken == 0, most_together == 1);
+        let company = most_together.min(self.budget.most).saturating_sub(self.budget.taken);
+        let count = match length(&(offsets.start..offsets.end.min(until))).min(company) {
             _ if left.max_records == 0 && (left.is_exact || !is_included) => 0,
-            _ if !is_first && (goes_alone || !is_included && batch.len() > left.max_bytes) => 0,
-            _ if goes_alone => 1,
+            _ if !is_first && !is_included && batch.len() > left.max_bytes => 0,
             all if left.is_exact => all.min(left.max_records).min(room),
             // Its rest would have to be sent again.
             all if all > room && !is_first => 0,
@@ -161,7 +173,7 @@ impl Taking<'_> {
             return false;
         }
         let promised = offsets.start..offsets.start + count as i64;
-        self.window.promise(promised.clone(), self.session);
+        self.window.promise(promised.clone(), self.session, is_last);
         match self.delivery.locked.last_mut() {
             Some((last, number)) if (last.end, *number) == (promised.start, deliveries + 1) => {
                 last.end = promised.end
@@ -173,11 +185,12 @@ impl Taking<'_> {
             self.budget.left.max_bytes = left.max_bytes.saturating_sub(batch.len());
             *self.record_bytes = batch.len().div_ceil(header.record_count() as usize);
         }
-        (self.budget.left.max_records, self.budget.is_untouched) =
-            (left.max_records.saturating_sub(count), false);
-        if goes_alone {
+        self.budget.left.max_records = left.max_records.saturating_sub(count);
+        self.budget.taken += count;
+        self.budget.limit(most_together);
+        if is_last {
             mark!("shares: a last delivery goes alone");
-            self.budget.close();
+            self.budget.last_delivery = Some((self.id, offsets.start));
         }
         true
     }

@@ -46,8 +46,8 @@ struct Run {
     state: State,
     /// Those that have ended.
     deliveries: u16,
-    /// The last of them ended without a word, so one of these records may be what ends their readers.
-    has_lapsed: bool,
+    /// It is one record, and is out as a last delivery. Only such a one is ever given up.
+    is_last: bool,
 }
 
 /// Records that may be handed out.
@@ -56,8 +56,19 @@ pub struct Offer {
     /// Those that were never handed out reach to [`Offset::MAX`].
     pub offsets: Range<Offset>,
     pub deliveries: u16,
-    /// Each must have an answer to itself, so that it is not given up for another's fault.
-    pub goes_alone: bool,
+    /// Of the records in an answer that has any of these.
+    pub most_together: u64,
+}
+
+/// One record that ends its reader costs all that came with it a delivery, and so does a member that stops. So records
+/// that have failed go in ever smaller company, and a last delivery in none.
+fn most_together(deliveries: u16, config: &GroupConfig) -> u64 {
+    match config.most_deliveries.saturating_sub(deliveries + 1) {
+        0 => 1,
+        1 if deliveries > 0 => 4,
+        2 if deliveries > 0 => 16,
+        _ => u64::MAX,
+    }
 }
 
 pub struct Window {
@@ -77,8 +88,7 @@ impl Window {
     pub fn of(progress: Progress) -> Self {
         let run = |it: &Unsettled| {
             let state = it.death.map_or(State::Available, |death| State::Dead(death, 0));
-            let has_lapsed = it.deliveries > 0;
-            (it.offsets.start, Run { end: it.offsets.end, state, deliveries: it.deliveries, has_lapsed })
+            (it.offsets.start, Run { end: it.offsets.end, state, deliveries: it.deliveries, is_last: false })
         };
         Self {
             runs: progress.unsettled.iter().map(run).collect(),
@@ -133,12 +143,17 @@ impl Window {
     /// The first from this offset on.
     pub fn offer(&self, from: Offset, config: &GroupConfig) -> Offer {
         match self.runs.range(from..).find(|(_, run)| run.state == State::Available) {
-            Some((&start, &Run { end, deliveries, has_lapsed, .. })) => {
-                let goes_alone = has_lapsed && deliveries + 1 >= config.most_deliveries;
-                Offer { offsets: start..end, deliveries, goes_alone }
+            Some((&start, &Run { end, deliveries, .. })) => {
+                Offer { offsets: start..end, deliveries, most_together: most_together(deliveries, config) }
             }
-            None => Offer { offsets: self.end..Offset::MAX, deliveries: 0, goes_alone: false },
+            None => Offer { offsets: self.end..Offset::MAX, deliveries: 0, most_together: u64::MAX },
         }
+    }
+
+    /// Whether the session has a lock on the record, or is about to.
+    pub fn is_held_by(&self, offset: Offset, session: SessionId) -> bool {
+        self.overlapping(offset..offset + 1)
+            .any(|(_, run)| matches!(run.state, State::Promised(it) | State::Locked(it, _) if it == session))
     }
 
     /// For the first offsets of an offer, which hold no record for the group.
@@ -153,16 +168,17 @@ impl Window {
     }
 
     /// For the first offsets of an offer.
-    pub fn promise(&mut self, offsets: Range<Offset>, session: SessionId) {
+    pub fn promise(&mut self, offsets: Range<Offset>, session: SessionId, is_last: bool) {
+        assert!(!is_last || length(&offsets) == 1, "a last delivery goes alone");
         let state = State::Promised(session);
         if offsets.start < self.end {
             return self.change(offsets, |run| {
                 assert_eq!(run.state, State::Available, "a record has one holder");
-                Some(Run { state, ..run })
+                Some(Run { state, is_last, ..run })
             });
         }
         assert_eq!(offsets.start, self.end, "no record is skipped");
-        let run = Run { end: offsets.end, state, deliveries: 0, has_lapsed: false };
+        let run = Run { end: offsets.end, state, deliveries: 0, is_last };
         match self.runs.values_mut().next_back().filter(|last| **last == Run { end: self.end, ..run }) {
             Some(last) => *last = run,
             None => _ = self.runs.insert(offsets.start, run),
@@ -206,7 +222,7 @@ impl Window {
             let version = self.version + 1;
             self.change(offsets.clone(), |run| match verdict {
                 Verdict::Gap | Verdict::Accept => None,
-                Verdict::Release => run.after_delivery(false, config, version),
+                Verdict::Release => run.after_delivery(config, version),
                 Verdict::Reject => run.dead(Death::Rejected, config, version),
                 Verdict::Renew => Some(Run { state: State::Locked(session, now + config.lock), ..run }),
             });
@@ -257,7 +273,7 @@ impl Window {
         self.alarm = alarm;
         for offsets in &ended {
             let version = self.version + 1;
-            self.change(offsets.clone(), |run| run.after_delivery(true, config, version));
+            self.change(offsets.clone(), |run| run.after_delivery(config, version));
         }
         ended.len()
     }
@@ -290,12 +306,13 @@ impl Window {
 }
 
 impl Run {
-    fn after_delivery(self, has_lapsed: bool, config: &GroupConfig, version: u64) -> Option<Self> {
-        if self.deliveries + 1 >= config.most_deliveries {
+    fn after_delivery(self, config: &GroupConfig, version: u64) -> Option<Self> {
+        // The limit may have changed since the delivery began.
+        if self.is_last && self.deliveries + 1 >= config.most_deliveries {
             mark!("shares: a record is given up after too many deliveries");
             return self.dead(Death::TooManyDeliveries, config, version);
         }
-        Some(Self { state: State::Available, deliveries: self.deliveries + 1, has_lapsed, ..self })
+        Some(Self { state: State::Available, deliveries: self.deliveries + 1, is_last: false, ..self })
     }
 
     fn dead(self, death: Death, config: &GroupConfig, version: u64) -> Option<Self> {
@@ -354,11 +371,11 @@ mod tests {
                         }
                     }
                 } else if step < 7 {
-                    let Offer { offsets, deliveries, .. } = window.offer(0, config);
+                    let Offer { offsets, deliveries, most_together } = window.offer(0, config);
                     let first = plain.iter().position(|it| !it.is_settled && it.lock.is_none()).unwrap();
                     prop_assert_eq!(offsets.start, first as i64);
-                    let taken = offsets.start..offsets.end.min(offsets.start + count);
-                    window.promise(taken.clone(), session);
+                    let taken = offsets.start..offsets.end.min(offsets.start + (count as u64).min(most_together) as i64);
+                    window.promise(taken.clone(), session, most_together == 1);
                     window.keep_promise(taken.clone(), session, Some(now + config.lock));
                     for it in &mut plain[first..taken.end as usize] {
                         prop_assert_eq!(*it, Plain { deliveries, ..Plain::default() });
