@@ -72,6 +72,7 @@ pub(crate) struct Responder {
     pub read_index: Option<Issued>,
     /// If it has a read index, [the index](shoal_metadata::FencingToken::present_at) after which its client was still there.
     pub present_at: u64,
+    pub late_rule: crate::late_rules::LateRule,
     pub cut_wait: crate::groups::CutWait,
     /// How many requests came before it on its connection.
     turn: u64,
@@ -228,6 +229,7 @@ impl Connections {
             memory: request.memory(),
             read_index,
             present_at,
+            late_rule: request.late_rule,
             turn,
         })
     }

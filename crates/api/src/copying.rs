@@ -4,27 +4,41 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use shoal_kafka_codec::ErrorCode;
-use shoal_metadata::{Admin, Copies, Image, MIRROR_TAG, Promotions, Stamp, Warrant};
+use shoal_metadata::{Admin, Copies, Image, MIRROR_TAG, Operation, Promotions, Stamp, Warrant};
 
 use crate::failure::Failure;
+use crate::security::Rights;
+
+/// A term's number is no secret. To act in it takes the right that it takes to begin one.
+fn check_right(image: &Image, rights: &Rights) -> Result<(), ErrorCode> {
+    rights.on_cluster(image, Operation::Alter)
+}
 
 /// Who has sent a change of configs, rights or quotas.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Planned(Option<Stamp>);
 
 impl Planned {
-    pub fn read(image: &Image, tags: &BTreeMap<i32, Bytes>) -> Result<Self, Failure> {
+    pub fn read(image: &Image, rights: &Rights, tags: &BTreeMap<i32, Bytes>) -> Result<Self, Failure> {
         let Some(tag) = tags.get(&MIRROR_TAG) else { return Ok(Self(None)) };
         let old = uuid::Uuid::from_slice(tag).ok().map(Promotions);
         match (old, Stamp::from_bytes(tag)) {
             (None, None) => Err(ErrorCode::InvalidRequest.into()),
-            (Some(_), _) => Self::of(image, None, old),
-            (None, stamp) => Self::of(image, stamp, None),
+            (Some(_), _) => Self::of(image, rights, None, old),
+            (None, stamp) => Self::of(image, rights, stamp, None),
         }
     }
 
     /// A command from before cluster version 12 names only the `promotions` under which it has planned.
-    pub fn of(image: &Image, stamp: Option<Stamp>, promotions: Option<Promotions>) -> Result<Self, Failure> {
+    pub fn of(
+        image: &Image,
+        rights: &Rights,
+        stamp: Option<Stamp>,
+        promotions: Option<Promotions>,
+    ) -> Result<Self, Failure> {
+        if stamp.is_some() || promotions.is_some() {
+            check_right(image, rights)?;
+        }
         let planned = match (stamp, promotions) {
             (Some(stamp), _) => Copies::check_exist_in(image.version).map(|()| stamp.promotions)?,
             (None, Some(promotions)) => Copies::check_termless_in(image.version).map(|()| promotions)?,
@@ -56,8 +70,12 @@ pub(crate) enum Copier {
 }
 
 impl Copier {
-    pub fn read(image: &Image, tags: &BTreeMap<i32, Bytes>) -> Result<Self, Failure> {
-        match tags.get(&MIRROR_TAG) {
+    pub fn read(image: &Image, rights: &Rights, tags: &BTreeMap<i32, Bytes>) -> Result<Self, Failure> {
+        let tag = tags.get(&MIRROR_TAG);
+        if tag.is_some() {
+            check_right(image, rights)?;
+        }
+        match tag {
             None => Ok(Self::Nobody),
             Some(tag) if tag.is_empty() => {
                 Ok(Copies::check_termless_in(image.version).map(|()| Self::Termless)?)

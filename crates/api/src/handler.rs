@@ -11,11 +11,12 @@ use crate::Api;
 use crate::admin::ReadIndexNeed;
 use crate::connections::{Reason, Responder};
 use crate::data::Produce;
+use crate::late_rules::Ruled;
 use crate::security::Guarded;
 use crate::transactions::Step;
 
 /// The body of a request, which knows how to get itself answered.
-pub(crate) trait Handler: Guarded + Send {
+pub(crate) trait Handler: Guarded + Ruled + Send {
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>);
 
     /// What it would do in this version, if it is a transactional producer's request to a coordinator.

@@ -29,6 +29,7 @@ mod failure;
 mod groups;
 mod handler;
 mod inquiries;
+mod late_rules;
 mod lists;
 mod operator;
 mod quotas;
@@ -626,6 +627,7 @@ impl Api {
                 }
                 Notice::AtBarrier(id) => {
                     self.fetches.wake_at_barrier(id);
+                    self.shares.tellings.wake();
                     self.shares.dispatcher.wake(id);
                 }
                 Notice::Elected(id) => {
@@ -682,7 +684,7 @@ impl Api {
             Owner::Nobody | Owner::Markers => {}
             Owner::Produce => unreachable!("a produced batch asks for no confirmation"),
             Owner::LogEnds => self.tell_confirmed_end(now, waiter, is_ok, replicas),
-            Owner::DeadLetters => self.shares.dispatcher.handle_written(now, replicas, waiter, is_ok),
+            Owner::DeadLetters => self.handle_letters_written(now, replicas, waiter, is_ok),
             Owner::GroupCoordinator => {
                 self.groups.coordinator.handle_replicated(now, replicas, waiter, is_ok)
             }

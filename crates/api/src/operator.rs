@@ -112,7 +112,7 @@ impl Handler for EnvelopeRequest {
                 all_credentials(image, &call.to.rights).map_or_else(refuse, |users| answer(&users))
             }
             Ok(Question::SetCredential { user, hash, credential, promotions, stamp }) => {
-                let planned = Planned::of(image, stamp, promotions.map(Promotions));
+                let planned = Planned::of(image, &call.to.rights, stamp, promotions.map(Promotions));
                 match planned.and_then(|it| Ok(it.stamp(copied_credential(api, user, hash, credential)?))) {
                     Ok(step) => return change(api, call, vec![step]),
                     Err(failure) => refuse(failure),

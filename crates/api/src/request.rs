@@ -6,13 +6,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use shoal_base::prefetch_value;
 use shoal_kafka_codec::messages::{ApiKey, SaslAuthenticateRequest};
-use shoal_kafka_codec::{Decoded, Header, Malformed, Reader};
+use shoal_kafka_codec::{Decoded, Density, Header, Malformed, Reader};
 use shoal_partitions::ReplicaHandle;
 use smallvec::SmallVec;
 
 use crate::admin::ReadIndexNeed;
 use crate::cluster::TooNew;
 use crate::handler::Handler;
+use crate::late_rules::LateRule;
 use crate::security::{BARE_TOKEN, is_for_strangers};
 use crate::table;
 
@@ -37,6 +38,7 @@ pub struct Request {
     pub(crate) handler: Box<dyn Handler>,
     pub(crate) client_id: ClientId,
     pub(crate) read_index_need: ReadIndexNeed,
+    pub(crate) late_rule: LateRule,
     /// The handler's, which the scheduler can thus know while that is still in another core's cache.
     pub(crate) write_timeout: Option<Duration>,
     /// Whether its connection may have more to read behind it. The scheduler sets this.
@@ -73,6 +75,7 @@ pub(crate) struct Unparsed<'a> {
     /// For a part of the frame that is to outlast the parsing.
     pub keep: &'a dyn Fn(&[u8]) -> Bytes,
     pub longest_field: usize,
+    pub density: Density,
     pub is_overdue: &'a dyn Fn() -> bool,
 }
 
@@ -110,7 +113,15 @@ impl Request {
             let request = Self::new(Header { version: 0, ..header }, Box::new(TooNew), 0, 0);
             return Ok(Self { client_id, ..request });
         };
-        let unparsed = Unparsed { header, body, frame, keep, longest_field: api.longest_field, is_overdue };
+        let unparsed = Unparsed {
+            header,
+            body,
+            frame,
+            keep,
+            longest_field: api.longest_field,
+            density: api.density,
+            is_overdue,
+        };
         let Decoded { message, memory } = (api.parse)(unparsed)?;
         Ok(Self { client_id, ..Self::new(header, message, frame.len(), memory) })
     }
@@ -119,6 +130,7 @@ impl Request {
         Self {
             header,
             read_index_need: handler.read_index_need(),
+            late_rule: handler.late_rule(),
             write_timeout: handler.write_timeout(),
             handler,
             client_id: SmallVec::new(),
@@ -234,11 +246,7 @@ impl Request {
 
     /// Whether it deletes committed offsets, or a share group's progress. If its client has gone, it must be dropped too.
     pub fn deletes_offsets(&self) -> bool {
-        use ApiKey::*;
-        matches!(
-            self.header.key,
-            DeleteGroups | OffsetDelete | AlterShareGroupOffsets | DeleteShareGroupOffsets
-        )
+        self.late_rule == LateRule::GroupOfOperator
     }
 
     /// Whether it is an operator's request that waits for the controller. If its client has gone, it must be dropped.

@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 
 use shoal_base::Version;
 use shoal_kafka_codec::messages::*;
-use shoal_kafka_codec::{Decoded, Header, Malformed};
+use shoal_kafka_codec::{Decoded, Density, Header, Malformed};
 
 use crate::data::Produce;
 use crate::groups::Signed;
@@ -33,6 +33,7 @@ static APIS: &[Entry] = &[
         key: ApiKey::Produce as i16,
         versions: 0..=13,
         longest_field: LONGEST_NAME,
+        density: Density::Usual,
         parse: Produce::parse,
         since: None,
     },
@@ -64,7 +65,7 @@ static APIS: &[Entry] = &[
     entry::<DescribeAclsRequest>(1..=3),
     entry::<CreateAclsRequest>(1..=3),
     entry::<DeleteAclsRequest>(1..=3),
-    entry::<DescribeConfigsRequest>(1..=4),
+    entry::<DescribeConfigsRequest>(1..=4).dense(),
     entry::<AlterConfigsRequest>(0..=2).with_fields_up_to(LONGEST_TEXT),
     entry::<DescribeLogDirsRequest>(1..=4),
     entry::<SaslAuthenticateRequest>(0..=2).with_fields_up_to(LONGEST_TEXT),
@@ -72,7 +73,7 @@ static APIS: &[Entry] = &[
     entry::<DeleteGroupsRequest>(0..=2),
     entry::<ElectLeadersRequest>(0..=2),
     entry::<IncrementalAlterConfigsRequest>(0..=1).with_fields_up_to(LONGEST_TEXT),
-    entry::<AlterPartitionReassignmentsRequest>(0..=1),
+    entry::<AlterPartitionReassignmentsRequest>(0..=1).dense(),
     entry::<ListPartitionReassignmentsRequest>(0..=0),
     entry::<OffsetDeleteRequest>(0..=0),
     entry::<DescribeClientQuotasRequest>(0..=1),
@@ -93,8 +94,8 @@ static APIS: &[Entry] = &[
     entry::<DescribeTopicPartitionsRequest>(0..=0),
     signed::<ShareGroupHeartbeatRequest>(1..=1).of_share_groups(),
     entry::<ShareGroupDescribeRequest>(1..=1).of_share_groups(),
-    entry::<ShareFetchRequest>(1..=2).of_share_groups(),
-    entry::<ShareAcknowledgeRequest>(1..=2).of_share_groups(),
+    entry::<ShareFetchRequest>(1..=2).dense().of_share_groups(),
+    entry::<ShareAcknowledgeRequest>(1..=2).dense().of_share_groups(),
     entry::<DescribeShareGroupOffsetsRequest>(0..=1).of_share_groups(),
     entry::<AlterShareGroupOffsetsRequest>(0..=0).of_share_groups(),
     entry::<DeleteShareGroupOffsetsRequest>(0..=0).of_share_groups(),
@@ -106,6 +107,7 @@ pub(crate) struct Entry {
     key: i16,
     versions: RangeInclusive<i16>,
     pub longest_field: usize,
+    pub density: Density,
     pub parse: Parse,
     /// The cluster version from which it is advertised.
     since: Option<Version>,
@@ -114,6 +116,10 @@ pub(crate) struct Entry {
 impl Entry {
     const fn with_fields_up_to(self, longest_field: usize) -> Self {
         Self { longest_field, ..self }
+    }
+
+    const fn dense(self) -> Self {
+        Self { density: Density::High, ..self }
     }
 
     const fn of_share_groups(self) -> Self {
@@ -127,7 +133,7 @@ const fn entry<R: shoal_kafka_codec::Request + Handler + 'static>(versions: Rang
         let Decoded { message, memory } = decode::<R>(&request)?;
         Ok(Decoded { message: Box::new(message), memory })
     };
-    Entry { key: R::KEY, versions, longest_field: LONGEST_NAME, parse, since: None }
+    Entry { key: R::KEY, versions, longest_field: LONGEST_NAME, density: Density::Usual, parse, since: None }
 }
 
 /// Likewise, for a handler that wants the client's name.
@@ -141,7 +147,7 @@ where
         let Decoded { message, memory } = decode::<R>(&request)?;
         Ok(Decoded { message: Box::new(Signed { client, request: message }), memory })
     };
-    Entry { key: R::KEY, versions, longest_field: LONGEST_NAME, parse, since: None }
+    Entry { key: R::KEY, versions, longest_field: LONGEST_NAME, density: Density::Usual, parse, since: None }
 }
 
 fn decode<R: shoal_kafka_codec::Request>(request: &Unparsed<'_>) -> Result<Decoded<R>, Malformed> {
@@ -149,7 +155,7 @@ fn decode<R: shoal_kafka_codec::Request>(request: &Unparsed<'_>) -> Result<Decod
         return Err(Malformed::LongRequest { limit: LONGEST_REQUEST });
     }
     let body = (request.keep)(request.body.rest());
-    shoal_kafka_codec::decode(body, request.header.version, request.longest_field)
+    shoal_kafka_codec::decode(body, request.header.version, request.longest_field, request.density)
 }
 
 pub(crate) fn find(header: Header) -> Option<&'static Entry> {

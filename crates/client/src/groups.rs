@@ -323,7 +323,10 @@ impl Client {
     pub async fn delete_group(&self, group: &str) -> Result<()> {
         let request = DeleteGroupsRequest::default().with_groups_names(vec![group_id(group)]);
         self.change_at_most_once(self.coordinator(group).await?, &request, |it| {
-            check(only(&it.results)?.error_code, None)
+            let code = only(&it.results)?.error_code;
+            // This answer has no room for words.
+            let why = "the group has members, or is a share group that has dead letters yet to write";
+            check(code, (code == ResponseError::NonEmptyGroup.code()).then_some(why))
         })
         .await
     }

@@ -29,14 +29,14 @@ impl Client {
             }
         }
         let names = crate::lag::topics_of(shares.iter().flat_map(|it| &it.positions));
+        let mut topics = Vec::new();
         if !names.is_empty() {
-            let ends = self.offsets(&self.metadata(Some(&names)).await?.topics, Edge::End).await;
+            topics = self.metadata(Some(&names)).await?.topics;
+            let ends = self.offsets(&topics, Edge::End).await;
             shares.iter_mut().flat_map(|it| &mut it.positions).for_each(|it| it.end = it.among(&ends));
         }
-        for group in shares {
-            group.find_uncommitted();
-            group.lag = group.lag_in(|_| true);
-        }
+        self.measure_uncommitted(&mut shares, &topics).await;
+        shares.into_iter().for_each(|group| group.lag = group.lag_in(|_| true));
         Ok(())
     }
 

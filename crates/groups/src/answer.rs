@@ -120,6 +120,10 @@ pub enum Refusal {
     OtherType,
     #[error("The group still has members.")]
     NotEmpty,
+    #[error(
+        "The group has dead letters yet to write. Ask again once their topic has taken them, or unset errors.deadletterqueue.topic.name to give them up."
+    )]
+    OwesLetters,
     #[error("The group, or its coordinator, has no room for more.")]
     Full,
     #[error("The coordinator has no room for more offsets.")]

@@ -36,6 +36,8 @@ pub enum Output {
     Answer(Ticket, Outcome),
     Notice(TransactionNotice),
     ToLeader(shoal_shares::Post, shoal_shares::Message),
+    /// See [`Shared::reminders`].
+    Reminder(String, PartitionId),
 }
 
 impl Output {

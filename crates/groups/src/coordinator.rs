@@ -5,11 +5,11 @@ use std::time::Duration;
 
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
-use shoal_base::{BrokerId, Marker, Moment, Now, PartitionId, earliest, mark};
+use shoal_base::{BrokerId, LeaderEpoch, Marker, Moment, Now, PartitionId, earliest, mark};
 use shoal_coordinator::{Readiness, Runtime};
 use shoal_metadata::{Delta, Image};
 use shoal_partitions::{ReplicaHandle, Waiter};
-use shoal_shares::{Message, Post, ToCoordinator};
+use shoal_shares::{Message, Post, ToCoordinator, ToLeader};
 
 use crate::context::World;
 use crate::hosted::{FormerTerm, Hosted};
@@ -34,6 +34,8 @@ pub struct Shared {
     pub answers: VecDeque<(Ticket, Outcome)>,
     pub notices: VecDeque<TransactionNotice>,
     pub to_leaders: Vec<(Post, Message)>,
+    /// Share groups, each with a partition whose leader must write dead letters.
+    pub reminders: Vec<(String, PartitionId)>,
     /// Grows when a topic is created, grown or deleted, and when an ACL changes.
     pub topics_version: u64,
     pub rng: SmallRng,
@@ -55,6 +57,7 @@ impl Shared {
             answers: VecDeque::new(),
             notices: VecDeque::new(),
             to_leaders: Vec::new(),
+            reminders: Vec::new(),
             topics_version: 0,
             rng: SmallRng::seed_from_u64(seed),
             room: Room::default(),
@@ -189,9 +192,7 @@ impl Coordinator {
             home.and_then(|id| self.runtime.shard_mut(replicas, id.index))
         {
             hosted.shard.visit(&mut World::new(now, replicas, &mut self.shared), &group, None, |it, cx| {
-                let answer = crate::share::host(cx, &mut it.share, |it, host| {
-                    it.handle_leader(host, partition, question)
-                });
+                let answer = it.hear_leader(cx, partition, question);
                 let message =
                     answer.map(|answer| Message::ToLeader { group: group.clone(), partition, answer });
                 cx.turn.outputs.extend(message.map(|it| crate::context::Output::ToLeader(back, it)));
@@ -199,15 +200,12 @@ impl Coordinator {
         }
     }
 
-    /// Those in which a share group has progress, as that is in memory.
-    pub fn share_partitions(&self, image: &Image, group: &str) -> Vec<PartitionId> {
+    /// Those in which a share group has progress, as that is in memory, each with the epoch of that.
+    pub fn share_partitions(&self, image: &Image, group: &str) -> Vec<(PartitionId, Option<LeaderEpoch>)> {
         let shard = home_of(image, group).and_then(|id| self.runtime.shard(id.index));
-        shard
-            .into_iter()
-            .flat_map(|it| it.shard.share_of(group))
-            .flat_map(|it| it.progress())
-            .map(|it| it.0)
-            .collect()
+        let progress =
+            shard.and_then(|it| it.shard.share_of(group)).into_iter().flat_map(|it| it.progress(image));
+        progress.map(|(id, it)| (id, it.epoch())).collect()
     }
 
     /// The producer's transactions that have pending offsets in a partition of our topic, if we serve that.
@@ -311,6 +309,12 @@ impl Coordinator {
         self.shared.effort = 0;
         self.runtime.poll(&mut self.shared, now, replicas);
         self.shared.to_leaders.drain(..).for_each(|(post, message)| post.send(now, replicas, &message));
+        for (group, partition) in self.shared.reminders.drain(..) {
+            if let Some((leader, _)) = replicas.leader_of(partition) {
+                let message = Message::ToLeader { group, partition, answer: ToLeader::LettersOwed };
+                Post::direct(replicas.me(), leader).send_both_ways(now, replicas, &message);
+            }
+        }
         if std::mem::take(&mut self.shared.wants_time_confirmed) {
             replicas.confirm_time(now);
         }

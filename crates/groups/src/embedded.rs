@@ -67,7 +67,7 @@ pub fn write_assignment(image: &Image, partitions: &Partitions) -> Bytes {
 fn read<T: Decodable>(bytes: &Bytes) -> Option<T> {
     let mut bytes = bytes.clone();
     let version = bytes.try_get_i16().ok()?.min(NEWEST);
-    Some(decode(bytes, version, MEMBER_BYTES).ok()?.message)
+    Some(decode(bytes, version, MEMBER_BYTES, shoal_kafka_codec::Density::Usual).ok()?.message)
 }
 
 fn existing(image: &Image, topics: impl Iterator<Item = (TopicName, Vec<i32>)>) -> Partitions {

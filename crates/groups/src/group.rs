@@ -8,6 +8,7 @@ use shoal_base::{
     Account, LeaderEpoch, Moment, PartitionId, TopicId, Undecodable, Version, decode, mark, or_default,
 };
 use shoal_metadata::{Image, Topic};
+use shoal_shares::{ToCoordinator, ToLeader};
 
 use crate::classic::Classic;
 use crate::consumer::Consumer;
@@ -21,8 +22,8 @@ use crate::share;
 use crate::silence::{Session, Silences};
 use crate::since::Since;
 use crate::{
-    Answer, Caller, Description, Kind, Outcome, Partitions, PresenceCheck, Question, Refusal, Sender, Step,
-    Summary, Ticket, Transaction,
+    Answer, Caller, Description, Kind, Outcome, Partitions, PresenceCheck, Question, Refusal, Sender,
+    ShareQuestion, Step, Summary, Tick, Ticket, Transaction,
 };
 
 /// Kept from when a group first has a member.
@@ -46,6 +47,8 @@ pub struct Group {
     classic: Classic,
     consumer: Consumer,
     pub share: shoal_shares::Group,
+    /// Of all that the share group has done, which each reset, deletion and save moves.
+    share_fence: LastChange,
     pub offsets: Offsets,
     pending: Pending,
     pub silences: Silences,
@@ -79,7 +82,8 @@ impl Group {
         }
     }
 
-    /// `None` if the question may be decided at once, as any may that will change no offset and no member.
+    /// `None` if the question may be decided at once, as any may that will change no offset and no member. Each kind is
+    /// named, so that a new one must choose its rule.
     pub fn doubt(
         &mut self,
         image: &Image,
@@ -101,13 +105,43 @@ impl Group {
                 let (_, doomed) = self.used_and_unused(image, partitions)?;
                 self.doubt_deletion(sender, Some(&doomed))
             }
-            Question::Delete if !self.has_members() => self.doubt_deletion(sender, None),
+            Question::Delete | Question::Share(ShareQuestion::Reset(_) | ShareQuestion::Forget(_))
+                if self.has_members() =>
+            {
+                None
+            }
+            Question::Share(ShareQuestion::Reset(_)) if self.share.is_blank() => {
+                absent.doubt(sender, false).map(|doubt| PresenceCheck { looks_late: false, ..doubt })
+            }
+            Question::Share(ShareQuestion::Reset(_) | ShareQuestion::Forget(_)) | Question::Delete
+                if !self.share.is_blank() =>
+            {
+                self.share_fence.doubt(sender, true)
+            }
+            Question::Share(ShareQuestion::Reset(_) | ShareQuestion::Forget(_)) => None,
+            Question::Delete => self.doubt_deletion(sender, None),
             // A member that leaves does not come back under its id, so only a removal by its instance can meet a successor.
             Question::Leave(callers) if callers.len() <= MOST_MEMBERS => {
                 let removed = callers.iter().filter(|it| it.member.is_empty());
                 removed.filter_map(|it| self.fence_of(it)?.doubt(sender, false)).reduce(PresenceCheck::and)
             }
-            _ => self.fence_of(&question.changed_member()?)?.doubt(sender, false),
+            Question::Join(_) | Question::Beat(_) => {
+                self.fence_of(&question.changed_member()?)?.doubt(sender, false)
+            }
+            // These count only in the generation, the transaction or the term that they name.
+            Question::Sync(_)
+            | Question::Heartbeat(_)
+            | Question::CommitInTransaction(..)
+            | Question::Copy(..)
+            | Question::CopyTermless(_) => None,
+            // A member whose place or topics a late one has changed is told to join again. It holds no record by those.
+            Question::Share(ShareQuestion::Beat(_)) => None,
+            // These change nothing.
+            Question::Leave(_)
+            | Question::Offsets(..)
+            | Question::SafeOffsets(..)
+            | Question::Describe
+            | Question::Share(ShareQuestion::Progress) => None,
         }
     }
 
@@ -146,7 +180,15 @@ impl Group {
             Question::Share(question)
                 if question.founds_group() && !self.has_consumers() || self.kind() == Kind::Share =>
             {
-                share::decide(cx, &mut self.share, question)
+                let overwrites = matches!(question, ShareQuestion::Reset(_) | ShareQuestion::Forget(_));
+                let answer = share::decide(cx, &mut self.share, question)?;
+                if overwrites {
+                    self.share_fence = self.share_fence.after_commit(sender, false);
+                    if self.share.is_blank() {
+                        *cx.fence_of_absent = cx.fence_of_absent.after_deletion(sender);
+                    }
+                }
+                Ok(answer)
             }
             Question::Share(_) if self.exists() => Err(Refusal::OtherType),
             Question::Share(_) => Err(Refusal::UnknownGroup),
@@ -227,12 +269,29 @@ impl Group {
             Question::Describe => Ok(Answer::Described(self.describe())),
             Question::Delete if self.has_members() => Err(Refusal::NotEmpty),
             Question::Delete => {
+                share::host(cx, &mut self.share, |it, host| it.forget(host, None)).map_err(share::refusal)?;
                 *cx.fence_of_absent = cx.fence_of_absent.after_deletion(sender);
                 self.delete(cx);
                 Ok(Answer::Done)
             }
         };
         answer.map(Some)
+    }
+
+    /// From the leader of a partition that the share group reads.
+    pub fn hear_leader(
+        &mut self,
+        cx: &mut Context,
+        id: PartitionId,
+        question: ToCoordinator,
+    ) -> Option<ToLeader> {
+        let written = cx.turn.records.bytes();
+        let answer = share::host(cx, &mut self.share, |it, host| it.handle_leader(host, id, question));
+        if written < cx.turn.records.bytes() {
+            let now = LastChange::against_all(cx.world.shared.tick.advance(), Tick::default());
+            self.share_fence = self.share_fence.along_with(now);
+        }
+        answer
     }
 
     /// See [`crate::migration`] for the order of the records.
@@ -270,7 +329,7 @@ impl Group {
         self.classic.tick(cx);
         self.consumer.tick(cx);
         self.pending.tick(cx);
-        share::host(cx, &mut self.share, shoal_shares::Group::tick);
+        share::tick(cx, &mut self.share);
         self.forget_ended_silences(cx);
         self.silences.note(cx, self.classic.sessions().chain(self.consumer.sessions()));
     }
@@ -391,7 +450,10 @@ impl Group {
             Key::Consumer => self.consumer.restore(read(value)?),
             Key::ConsumerMember(id) => self.consumer.restore_member(id, read(value)?, fence),
             Key::Silence(id) => self.silences.restore(id, read(value)?),
-            Key::Share(key) => self.share.restore(written_in, key, value)?,
+            Key::Share(key) => {
+                self.share.restore(written_in, key, value)?;
+                self.share_fence = self.share_fence.along_with(fence);
+            }
             Key::Clock => unreachable!("the shard keeps the clock"),
         }
         Ok(())
@@ -531,7 +593,7 @@ impl Group {
     fn delete(&mut self, cx: &mut Context) {
         self.offsets.delete_if(cx, |_, _| true);
         self.pending.drop_partitions(cx, &self.pending.partitions());
-        share::host(cx, &mut self.share, |it, host| it.forget(host, None)).expect("it has no members");
+        assert!(self.share.is_blank(), "a share group's progress goes first, since that may be refused");
         if self.standing.is_some() {
             [Key::Classic, Key::Consumer, Key::Group].into_iter().for_each(|key| cx.erase(key));
         }

@@ -130,6 +130,7 @@ impl shoal_coordinator::Shard for Hosted {
             }
             Output::Notice(notice) => shared.notices.push_back(notice),
             Output::ToLeader(post, message) => shared.to_leaders.push((post, message)),
+            Output::Reminder(group, partition) => shared.reminders.push((group, partition)),
         }
     }
 

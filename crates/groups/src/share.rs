@@ -6,7 +6,7 @@ use rand::RngExt;
 use shoal_base::{Offset, PartitionId, TopicId};
 use shoal_shares::{Beat, Group, Host};
 
-use crate::context::Context;
+use crate::context::{Context, Output};
 use crate::record::Key;
 use crate::{Answer, Kind, Outcome, Refusal, State, Summary};
 
@@ -43,19 +43,29 @@ pub fn decide(cx: &mut Context, group: &mut Group, question: ShareQuestion) -> O
         ShareQuestion::Beat(beat) => {
             group.beat(host, beat).map(|it| it.map_or(Answer::Done, Answer::ShareBeat))
         }
-        ShareQuestion::Progress => {
-            Ok(Answer::ShareProgress(group.progress().map(|(id, it)| (id, it.clone())).collect()))
-        }
+        ShareQuestion::Progress => Ok(Answer::ShareProgress(
+            group.progress(host.image).map(|(id, it)| (id, it.into_owned())).collect(),
+        )),
         ShareQuestion::Reset(starts) => group.reset(host, starts).map(|()| Answer::Done),
         ShareQuestion::Forget(topics) => group.forget(host, Some(&topics)).map(Answer::Forgotten),
     });
-    decided.map_err(|refusal| match refusal {
+    decided.map_err(refusal)
+}
+
+pub fn refusal(refusal: shoal_shares::Refusal) -> Refusal {
+    match refusal {
+        shoal_shares::Refusal::OwesLetters => Refusal::OwesLetters,
         shoal_shares::Refusal::UnknownMember => Refusal::UnknownMember,
         shoal_shares::Refusal::Fenced => Refusal::FencedEpoch,
         shoal_shares::Refusal::NotEmpty => Refusal::NotEmpty,
         shoal_shares::Refusal::Full => Refusal::Full,
         shoal_shares::Refusal::Invalid(why) => Refusal::Invalid(why),
-    })
+    }
+}
+
+pub fn tick(cx: &mut Context, group: &mut Group) {
+    let owing = host(cx, group, Group::tick);
+    cx.turn.outputs.extend(owing.into_iter().map(|id| Output::Reminder(cx.group.to_owned(), id)));
 }
 
 pub fn summary(group: &Group) -> Summary {

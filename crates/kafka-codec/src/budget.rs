@@ -15,13 +15,20 @@ use kafka_protocol::protocol::buf::{ByteBuf, NotEnoughBytesError};
 
 use crate::Malformed;
 
-/// Large honest requests spend three bytes or more on a field; small ones may spend fewer.
-const BYTES_PER_FIELD: usize = 3;
+/// Small requests may be as dense as they like.
 const FREE_FIELDS: usize = 4096;
 /// Enough for a fetch of 70,000 partitions from one broker.
 const MAX_FIELDS: usize = 1 << 19;
 /// What a decoded field, and the part of a response that answers it, may take in memory.
 const MEMORY_PER_FIELD: usize = 128;
+
+/// The fewest bytes that a large honest request spends on a field.
+#[derive(Clone, Copy)]
+pub enum Density {
+    Usual = 3,
+    /// It has lists of single bytes, or of entries that are mostly empty.
+    High = 1,
+}
 
 pub struct Decoded<T> {
     pub message: T,
@@ -34,8 +41,9 @@ pub fn decode<T: Decodable>(
     body: Bytes,
     version: i16,
     longest_field: usize,
+    density: Density,
 ) -> Result<Decoded<T>, Malformed> {
-    let fields = MAX_FIELDS.min(FREE_FIELDS + body.len() / BYTES_PER_FIELD);
+    let fields = MAX_FIELDS.min(FREE_FIELDS + body.len() / density as usize);
     let mut buffer = Budgeted { body, fields, longest_field, met_long_field: false };
     match T::decode(&mut buffer, version) {
         Ok(message) => Ok(Decoded { message, memory: (fields - buffer.fields) * MEMORY_PER_FIELD }),

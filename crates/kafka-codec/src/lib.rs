@@ -9,7 +9,7 @@ mod header;
 mod reader;
 mod writer;
 
-pub use budget::{Decoded, decode};
+pub use budget::{Decoded, Density, decode};
 pub use header::Header;
 pub use kafka_protocol::protocol::{Decodable, Encodable, Request, StrBytes};
 pub use kafka_protocol::{ResponseError as ErrorCode, messages};

@@ -7,7 +7,7 @@ use bytes::{BufMut, Bytes, BytesMut};
 use shoal_kafka_codec::messages::fetch_request::{FetchPartition, FetchTopic};
 use shoal_kafka_codec::messages::sync_group_request::SyncGroupRequestAssignment;
 use shoal_kafka_codec::messages::{FetchRequest, MetadataRequest, SyncGroupRequest};
-use shoal_kafka_codec::{Decodable, Encodable, decode};
+use shoal_kafka_codec::{Decodable, Density, Encodable, decode};
 
 struct Counting;
 
@@ -54,7 +54,8 @@ fn no_array_of_tiny_elements_takes_much_memory() {
         for count in [1000, 100_000, 500_000, 4_000_000] {
             let body = topics(count, element);
             let bare = allocated_by(|| MetadataRequest::decode(&mut body.clone(), 9));
-            let budgeted = allocated_by(|| decode::<MetadataRequest>(body.clone(), 9, usize::MAX));
+            let budgeted =
+                allocated_by(|| decode::<MetadataRequest>(body.clone(), 9, usize::MAX, Density::Usual));
             println!("a frame of {} bytes takes {bare} bare, and {budgeted} on a budget", body.len());
             assert!(budgeted <= (body.len() * 64 + (512 << 10)).min(100 << 20));
         }
@@ -64,7 +65,10 @@ fn no_array_of_tiny_elements_takes_much_memory() {
 #[test]
 fn an_array_of_two_billion_takes_nothing() {
     let body = Bytes::from_static(&[0x7f, 0xff, 0xff, 0xff, 0, 0]);
-    assert!(allocated_by(|| decode::<MetadataRequest>(body, 1, usize::MAX).err().unwrap()) < 64 << 10);
+    assert!(
+        allocated_by(|| decode::<MetadataRequest>(body, 1, usize::MAX, Density::Usual).err().unwrap())
+            < 64 << 10
+    );
 }
 
 #[test]
@@ -72,7 +76,7 @@ fn large_honest_requests_fit_the_budget() {
     fn round_trip<T: Encodable + Decodable + PartialEq>(request: T, version: i16) {
         let mut body = BytesMut::new();
         request.encode(&mut body, version).unwrap();
-        assert!(decode::<T>(body.freeze(), version, usize::MAX).unwrap().message == request);
+        assert!(decode::<T>(body.freeze(), version, usize::MAX, Density::Usual).unwrap().message == request);
     }
     let topic = FetchTopic::default().with_partitions(vec![FetchPartition::default(); 70_000]);
     round_trip(FetchRequest::default().with_topics(vec![topic]), 17);

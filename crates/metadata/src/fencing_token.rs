@@ -52,12 +52,13 @@ impl Caller {
     /// found unknown.
     pub fn lacks_right(&self, image: &Image, admin: &Admin) -> Option<ResourceKind> {
         use Operation::*;
-        let lacks = |operation, kind, name: &str| {
-            (!self.may(image, operation, kind, name)).then_some(kind)
-        };
+        let lacks = |operation, kind, name: &str| (!self.may(image, operation, kind, name)).then_some(kind);
         let on_cluster = |operation| lacks(operation, ResourceKind::Cluster, ResourceKind::CLUSTER_NAME);
         let on_topic = |operation, id| lacks(operation, ResourceKind::Topic, &image.topic(id)?.name);
-        match admin.bare() {
+        match admin {
+            Admin::Stamped(_, admin) | Admin::Warranted(_, admin) => {
+                on_cluster(Alter).or_else(|| self.lacks_right(image, admin))
+            }
             Admin::CreateTopic { name, .. } => {
                 on_cluster(Create).and(lacks(Create, ResourceKind::Topic, name))
             }

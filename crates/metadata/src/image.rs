@@ -141,8 +141,7 @@ impl Image {
         records.extend(self.tiers.changes().map(|change| Record::Tiering(change.into())));
         records.extend(self.topics().filter_map(|it| Some(Record::TopicMirrored(it.id, it.mirror.clone()?))));
         records.extend(self.copies.records(self.version));
-        let groups = self.group_configs.iter();
-        records.extend(groups.map(|(name, it)| Record::GroupConfigured(name.clone(), (**it).clone().into())));
+        records.extend(self.group_configs.iter().flat_map(|(name, it)| (**it).clone().into_records(name)));
         records
     }
 
@@ -494,6 +493,11 @@ impl Image {
             Record::DiskDrained(id, None) => _ = self.drained_disks.remove(&id),
             Record::GroupConfigured(name, it) if it.given.is_empty() => _ = self.group_configs.remove(&name),
             Record::GroupConfigured(name, it) => _ = self.group_configs.insert(name, it.into()),
+            Record::GroupConfiguredBy(name, setters) => {
+                if let Some(config) = self.group_configs.get_mut(&name) {
+                    Arc::make_mut(config).setters = setters.into_iter().collect();
+                }
+            }
             Record::CrampedLogReported(id, Some(log)) => _ = self.cramped_logs.insert(id, log),
             Record::CrampedLogReported(id, None) => _ = self.cramped_logs.remove(&id),
             Record::TopicBeganNarrow(id) => self.edit_topic(id, |topic| topic.began_narrow = true),

@@ -121,6 +121,8 @@ pub enum Record {
     Copying(Box<crate::CopyRecord>),
     MaintenanceChanged(BrokerId, bool),
     GroupConfigured(String, Box<crate::GroupConfig>),
+    /// It follows each `GroupConfigured` of a group that has [setters](crate::GroupConfig::setters).
+    GroupConfiguredBy(String, Vec<(String, crate::Caller)>),
 }
 
 impl Record {
@@ -130,6 +132,7 @@ impl Record {
             Self::UnreadableDated(..) | Self::MaintenanceChanged(..) | Self::GroupConfigured(..) => {
                 Version::V12
             }
+            Self::GroupConfiguredBy(..) => Version::V13,
             Self::CrampedLogReported(..) | Self::NameAwaitsDisk(..) => Version::V11,
             Self::UnheardChanged(_) | Self::DisplacedDisksChanged(_) | Self::CommitsCountFrom(..) => {
                 Version::V11

@@ -7,7 +7,7 @@ use serde::Serialize;
 use shoal_base::{BrokerId, PartitionId, TopicId, encode};
 
 use crate::{
-    Acl, AclFilter, Admin, Author, ConfigKey, ConfigKind, Fenced, FencingToken, Image, MirrorChange,
+    Acl, AclFilter, Admin, Author, ConfigKey, ConfigKind, Copying, Fenced, FencingToken, Image, MirrorChange,
     NameFilter, Operation, QuotaEntity, QuotaKey, Settings, SubjectId, TopicConfig,
 };
 
@@ -33,6 +33,9 @@ enum Subject<'a> {
     WholeList(TopicId, &'a str),
     Maintenance(BrokerId),
     ConfigOfGroup(&'a str, &'a str),
+    ReleaseOfGroup(&'a str),
+    /// Of the topic with this UUID.
+    Closure(u128),
 }
 
 impl Subject<'_> {
@@ -57,6 +60,7 @@ pub struct Subjects {
 }
 
 impl Subjects {
+    /// Each kind of request is named, so that a new one must choose its rule.
     pub fn of(image: &Image, admin: &Admin) -> Self {
         use Subject::*;
         let admin = admin.bare();
@@ -99,7 +103,28 @@ impl Subjects {
                 let doomed = image.access().acls().filter(|acl| filter.matches(acl));
                 Self::opposed(deletion_by(filter), doomed.map(|acl| CreatedAcl(&acl).id()))
             }
-            _ => Self::default(),
+            Admin::Copying(change) => match &**change {
+                Copying::Release { group, .. } => Self::overwritten([ReleaseOfGroup(group)]),
+                Copying::Close { topics, .. } => {
+                    Self::overwritten(topics.iter().map(|it| Closure(it.as_u128())))
+                }
+                // These count only in their term, or note a fact.
+                Copying::TakeTerm { .. } | Copying::InTerm(..) | Copying::NoteLimit { .. } => Self::default(),
+            },
+            Admin::Mirror(_) => Self::default(),
+            // These only go forward, in a topic whose creation fences them.
+            Admin::AddPartitions { .. } | Admin::DeleteRecords { .. } | Admin::ElectUnvouched(..) => {
+                Self::default()
+            }
+            // These only go forward too, or name the state that they are meant for.
+            Admin::AcknowledgeLosses(_)
+            | Admin::RaiseVersion(_)
+            | Admin::RetireAddress(_)
+            | Admin::Gone { .. }
+            | Admin::ClaimStore { .. } => Self::default(),
+            // These decide nothing that the controller would not by itself.
+            Admin::ElectPreferred(_) | Admin::Rehearse(_) => Self::default(),
+            Admin::Stamped(..) | Admin::Warranted(..) => unreachable!("it is bare"),
         };
         Self { creation: topic_name.map(|name| CreatedTopic(name).id()), namesake, ..subjects }
     }

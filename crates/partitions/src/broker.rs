@@ -16,6 +16,10 @@ impl ReplicaHandle {
         &self.image
     }
 
+    pub fn me(&self) -> BrokerId {
+        self.me.id
+    }
+
     #[inline]
     pub fn timekeeper(&self) -> &Timekeeper {
         if self.deciders.are_away() { &self.timekeeper } else { self.first().timekeeper() }

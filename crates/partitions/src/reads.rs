@@ -67,8 +67,23 @@ impl ReplicaHandle {
         examine(now, replicas, at)
     }
 
-    /// A quicker [`Self::examine`], which ignores the consumer's epoch.
-    pub fn offsets_for(&mut self, now: Now, at: FetchPosition) -> Option<Offsets> {
+    /// The ends of a partition that we lead, as they were at some time after this arrival. Whatever tells a client of an end,
+    /// and is no fetch or look-up, takes it from here. A [`Notice::AtBarrier`](crate::Notice) ends the wait.
+    pub fn current_offsets(&mut self, now: Now, id: PartitionId, arrival: Arrival) -> Poll<Option<Offsets>> {
+        let (now, replicas) = self.deciders.at(now, id);
+        if !replicas.leading(id).is_ok_and(|it| it.is_settled()) {
+            return Poll::Ready(None);
+        }
+        match replicas.pass_barrier(now, id, arrival, Claim::Absence) {
+            Passage::Passed => Poll::Ready(replicas.leading(id).ok().map(|it| Offsets::of(it.log))),
+            Passage::Pending { .. } => Poll::Pending,
+            Passage::Failed => Poll::Ready(None),
+        }
+    }
+
+    /// A quicker [`Self::examine`], which ignores the consumer's epoch. They may be a deposed leader's, so they only show whether
+    /// a fetch is worth a closer look.
+    pub fn peek_offsets(&mut self, now: Now, at: FetchPosition) -> Option<Offsets> {
         let (now, replicas) = self.deciders.at(now, at.id);
         match replicas.leading(at.id) {
             Err(_) if at.may_follow => replicas.read_as_follower(now, at.id, at.offset).map(Offsets::of),
@@ -124,6 +139,12 @@ impl ReplicaHandle {
             high_watermark,
             log_end: log.end(),
         })
+    }
+
+    /// If we lead in a later epoch: from where on the log has no record of this one, or of any before it.
+    pub fn end_of_earlier_epoch(&self, id: PartitionId, epoch: LeaderEpoch) -> Option<Offset> {
+        let leading = self.deciders.of(id).leading(id).ok().filter(|it| epoch < it.epoch)?;
+        Some(leading.log.first_batch_after(epoch))
     }
 
     pub fn leader_of(&self, id: PartitionId) -> Option<(BrokerId, LeaderEpoch)> {

@@ -18,8 +18,9 @@ mod progress;
 pub use group::{Beat, Described, Group, Host, Key, Membership, Profile, Refusal, Step};
 pub use leader::{
     Acknowledgement, Answer, Delivery, Dispatcher, Fetch, Named, Part, Request, SessionStep, Verdict,
+    check_topic_for_letters,
 };
-pub use message::{Message, Post, ToCoordinator, ToLeader};
+pub use message::{Bounds, Message, Post, ToCoordinator, ToLeader, Viewpoint};
 pub use progress::Progress;
 
 /// The cluster version from which there are share groups.

@@ -38,6 +38,32 @@ pub enum Message {
         serial: u64,
         extents: Vec<((PartitionId, bool), Range<Offset>)>,
     },
+    /// Since cluster version 13, in place of [`Self::AskExtents`].
+    AskBounds {
+        serial: u64,
+        asked: Vec<Viewpoint>,
+    },
+    /// For those that the sender leads.
+    Bounds {
+        serial: u64,
+        bounds: Vec<(Viewpoint, Bounds)>,
+    },
+}
+
+/// All that decides what a partition's log means for a group's lag.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Viewpoint {
+    pub id: PartitionId,
+    pub reads_committed: bool,
+    /// Of the group's progress.
+    pub epoch: Option<LeaderEpoch>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Bounds {
+    pub readable: Range<Offset>,
+    /// Where the records of later epochs begin. Progress beyond that is about records that the log has lost.
+    pub end_of_epoch: Option<Offset>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -78,6 +104,8 @@ pub enum ToLeader {
     LettersWritten {
         serial: u64,
     },
+    /// Unasked, while the progress has dead records. Since cluster version 13.
+    LettersOwed,
 }
 
 /// The way to another broker.
@@ -98,7 +126,18 @@ impl Post {
         replicas.send_transaction(now, self.via, self.wrap(message));
     }
 
-    pub(crate) fn wrap(self, message: &Message) -> TransactionMessage {
+    /// By way of a third broker, for when only the link between the two is cut. The answer comes back the same way.
+    pub fn send_around(self, now: Now, replicas: &mut ReplicaHandle, message: &Message) {
+        replicas.send_transaction_around(now, self.to, self.wrap(message));
+    }
+
+    /// For a repetition of what does no harm if it arrives twice.
+    pub fn send_both_ways(self, now: Now, replicas: &mut ReplicaHandle, message: &Message) {
+        self.send(now, replicas, message);
+        self.send_around(now, replicas, message);
+    }
+
+    fn wrap(self, message: &Message) -> TransactionMessage {
         TransactionMessage::Share { from: self.from, to: self.to, body: encode(message) }
     }
 }

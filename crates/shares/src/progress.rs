@@ -35,6 +35,15 @@ impl Progress {
         Self { end: start, ..Self::default() }
     }
 
+    pub fn epoch(&self) -> Option<LeaderEpoch> {
+        self.epoch
+    }
+
+    /// The records of which only the dead letters are left to write.
+    pub(crate) fn dead(&self) -> impl Iterator<Item = &Unsettled> {
+        self.unsettled.iter().filter(|it| it.death.is_some())
+    }
+
     /// All before this is settled.
     pub fn start(&self) -> Offset {
         self.unsettled.first().map_or(self.end, |first| first.offsets.start)
@@ -47,7 +56,7 @@ impl Progress {
     }
 
     /// Makes new again all records from this one on.
-    pub(crate) fn cut_back(&mut self, end: Offset) {
+    pub fn cut_back(&mut self, end: Offset) {
         self.end = self.end.min(end);
         self.unsettled.retain(|it| it.offsets.start < end);
         self.unsettled.iter_mut().for_each(|it| it.offsets.end = it.offsets.end.min(end));

@@ -40,8 +40,8 @@ mod world;
 pub use chaos::{has_queues, has_transactions};
 pub use check::{Cleanup, Verdict};
 pub use clients::{
-    Bookmark, CommittedReader, Connection, Consumer, Flood, Flow, Group, Habit, Junk, Lost, Member, NewTopic,
-    Position, Producer, Protocol, ShareGroup, ShareSession, Subscriber, TopicPartition,
+    Bookmark, CommittedReader, Connection, Consumer, DeadLetter, Flood, Flow, Group, Habit, Junk, Lost,
+    Member, NewTopic, Position, Producer, Protocol, ShareGroup, ShareSession, Subscriber, TopicPartition,
     TransactionalProducer, Trouble, Way, Work,
 };
 pub use dice::{Dice, ms, secs};

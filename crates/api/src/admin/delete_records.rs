@@ -29,7 +29,7 @@ impl Handler for DeleteRecordsRequest {
 
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
         let (mut steps, mut results) = (Vec::new(), Vec::new());
-        let copier = Copier::read(call.replicas.image(), &self.unknown_tagged_fields);
+        let copier = Copier::read(call.replicas.image(), &call.to.rights, &self.unknown_tagged_fields);
         for topic in self.topics {
             let partitions = topic.partitions.iter().map(|asked| {
                 let planned = copier.clone().and_then(|copier| {

@@ -18,6 +18,7 @@ use crate::alarms::Alarms;
 use crate::client_presence::Probe;
 use crate::connections::{Connections, Reason, Responder};
 use crate::failure::Failure;
+use crate::late_rules::LateRule;
 use crate::security::{AuditProgress, Rights, audit};
 use crate::{ConnectionId, Output, topics};
 
@@ -123,6 +124,7 @@ impl ForwardedRequests {
         mut steps: Vec<Result<Admin, Failure>>,
         response: impl FnOnce(&Image, Outcomes) -> R + Send + 'static,
     ) {
+        assert_eq!(to.late_rule, LateRule::Controller, "{:?} changes the cluster", to.header.key);
         refuse_repeats(&mut steps);
         let author = Author(self.salt ^ to.connection.0);
         let fencing_token = to.read_index.map(|issued| FencingToken {

@@ -28,7 +28,7 @@ impl Handler for IncrementalAlterConfigsRequest {
 
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
         let copied = self.unknown_tagged_fields.get(&MIRROR_TAG);
-        let planned = Planned::read(call.replicas.image(), &self.unknown_tagged_fields);
+        let planned = Planned::read(call.replicas.image(), &call.to.rights, &self.unknown_tagged_fields);
         let steps = configuring::steps(
             &call,
             &self.resources,

@@ -17,7 +17,7 @@ mod recompression;
 mod shortage;
 mod split_sends;
 mod throttling;
-mod timestamps;
+pub(crate) mod timestamps;
 
 pub use fetch::{Borrower, FromBorrower, ToBorrower};
 pub(crate) use fetch::{CLOSING_EPOCH, FetchNotes, Fetches};

@@ -1,6 +1,7 @@
 //! DeleteGroups, with their offsets.
 
 use shoal_groups::Question;
+use shoal_kafka_codec::ErrorCode;
 use shoal_kafka_codec::messages::delete_groups_response::DeletableGroupResult;
 use shoal_kafka_codec::messages::{DeleteGroupsRequest, DeleteGroupsResponse, GroupId};
 use shoal_metadata::{Operation, ResourceKind};
@@ -34,6 +35,14 @@ fn delete(groups: Vec<GroupId>, api: &mut Api, call: Call<'_>, logged: Result<()
             Vec::from_iter(results.iter().filter(|it| it.error_code == 0).map(|it| it.group_id.as_str()));
         if !deleted.is_empty() {
             rights.audit(|| format!("has deleted the groups {deleted:?}"));
+        }
+        let is_refused = |code| ![0, ErrorCode::GroupAuthorizationFailed.code()].contains(&code);
+        let kept = results.iter().filter(|it| is_refused(it.error_code));
+        let kept = Vec::from_iter(kept.map(|it| (it.group_id.as_str(), it.error_code)));
+        if !kept.is_empty() {
+            rights.audit(|| {
+                format!("is refused the deletion of these groups, with these error codes: {kept:?}")
+            });
         }
         DeleteGroupsResponse::default().with_results(results)
     });

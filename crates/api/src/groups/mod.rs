@@ -99,7 +99,7 @@ impl From<Refusal> for Failure {
             Refusal::LeftConnection => LEFT_CONNECTION,
             Refusal::InvalidGroupId => ErrorCode::InvalidGroupId,
             Refusal::UnknownGroup | Refusal::OtherKind(_) | Refusal::OtherType => ErrorCode::GroupIdNotFound,
-            Refusal::NotEmpty => ErrorCode::NonEmptyGroup,
+            Refusal::NotEmpty | Refusal::OwesLetters => ErrorCode::NonEmptyGroup,
             Refusal::Full => ErrorCode::GroupMaxSizeReached,
             Refusal::NoRoomForOffsets => ErrorCode::InvalidCommitOffsetSize,
             Refusal::UnknownMember => ErrorCode::UnknownMemberId,

@@ -44,7 +44,8 @@ impl Handler for OffsetCommitRequest {
         let request = *self;
         let (mut positions, mut copies, mut errors) = (Committed::new(), Vec::new(), Vec::new());
         let image = call.replicas.image();
-        let copier = Copier::read(image, &request.unknown_tagged_fields).map_err(|failure| failure.code);
+        let copier = Copier::read(image, &call.to.rights, &request.unknown_tagged_fields)
+            .map_err(|failure| failure.code);
         let is_copied = copier != Ok(Copier::Nobody);
         for asked in &request.topics {
             let topic = copier.and(call.to.rights.topic(image, Operation::Read, &asked.name));

@@ -12,6 +12,7 @@ use crate::connections::{Connections, Reason};
 use crate::failure::Failure;
 use crate::handler::Call;
 use crate::inquiries::{Inquiries, Parts};
+use crate::late_rules::LateRule;
 use crate::lists::Listed;
 
 /// A group up to this size is always answered, if it is the first that a request names.
@@ -54,10 +55,16 @@ impl Groups {
         response: impl FnOnce(&Image, Vec<Answered>) -> R + Send + 'static,
     ) {
         let (rights, account, image) = (to.rights.clone(), to.rights.account(), replicas.image());
+        let late_rule = to.late_rule;
         let put = |parts: &mut Parts<Answer>| {
             for part in questions {
                 let allowed = |(group, question)| {
-                    rights.on_group(image, need(&question), group)?;
+                    let (operation, rule) = need(&question);
+                    assert!(
+                        rule == late_rule || rule == LateRule::Harmless,
+                        "{late_rule:?} does not guard {question:?}"
+                    );
+                    rights.on_group(image, operation, group)?;
                     let is_modest = || {
                         matches!(question, Question::Heartbeat(_))
                             || parts.is_empty()
@@ -137,13 +144,17 @@ impl Groups {
     }
 }
 
-/// On the group.
-fn need(question: &Question) -> Operation {
+/// The right on the group, and the rule of the requests that may ask it.
+fn need(question: &Question) -> (Operation, LateRule) {
     match question {
-        Question::Describe | Question::Offsets(..) | Question::SafeOffsets(..) => Operation::Describe,
-        Question::Share(ShareQuestion::Progress) => Operation::Describe,
-        Question::Share(ShareQuestion::Forget(_)) => Operation::Delete,
-        Question::Delete | Question::DeleteOffsets(_) => Operation::Delete,
+        Question::Describe
+        | Question::Offsets(..)
+        | Question::SafeOffsets(..)
+        | Question::Share(ShareQuestion::Progress) => (Operation::Describe, LateRule::Harmless),
+        Question::Delete | Question::DeleteOffsets(_) | Question::Share(ShareQuestion::Forget(_)) => {
+            (Operation::Delete, LateRule::GroupOfOperator)
+        }
+        Question::Share(ShareQuestion::Reset(_)) => (Operation::Read, LateRule::GroupOfOperator),
         Question::Join(_)
         | Question::Sync(_)
         | Question::Heartbeat(_)
@@ -151,9 +162,9 @@ fn need(question: &Question) -> Operation {
         | Question::Beat(_)
         | Question::Commit(..)
         | Question::Copy(..)
-        | Question::Share(ShareQuestion::Beat(_) | ShareQuestion::Reset(_))
         | Question::CopyTermless(_)
-        | Question::CommitInTransaction(..) => Operation::Read,
+        | Question::Share(ShareQuestion::Beat(_)) => (Operation::Read, LateRule::Group),
+        Question::CommitInTransaction(..) => (Operation::Read, LateRule::Producer),
     }
 }
 

@@ -23,7 +23,7 @@ impl Handler for AlterClientQuotasRequest {
     }
 
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
-        let planned = Planned::read(call.replicas.image(), &self.unknown_tagged_fields);
+        let planned = Planned::read(call.replicas.image(), &call.to.rights, &self.unknown_tagged_fields);
         let step = |entry: &EntryData| {
             let planned = planned.clone()?;
             let change =

@@ -61,7 +61,7 @@ impl Handler for CreateAclsRequest {
     }
 
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
-        let planned = Planned::read(call.replicas.image(), &self.unknown_tagged_fields);
+        let planned = Planned::read(call.replicas.image(), &call.to.rights, &self.unknown_tagged_fields);
         let step = |asked| Ok(enforced(api).and(planned.clone())?.stamp(Admin::CreateAcl(creation(asked)?)));
         let steps = self.creations.iter().map(step).collect();
         api.forwarded_requests.run(call.now, call.to, steps, move |image, mut outcomes| {
@@ -81,7 +81,7 @@ impl Handler for DeleteAclsRequest {
     }
 
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
-        let planned = Planned::read(call.replicas.image(), &self.unknown_tagged_fields);
+        let planned = Planned::read(call.replicas.image(), &call.to.rights, &self.unknown_tagged_fields);
         let most_filters = MOST_TRIES.div_ceil(call.replicas.image().access().acls().count().max(1));
         let filters = Vec::from_iter(self.filters.iter().enumerate().map(|(position, asked)| {
             enforced(api).and(planned.clone())?;

@@ -18,6 +18,8 @@ use crate::handler::{Call, Handler};
 
 const LONGEST_WAIT: Duration = Duration::from_secs(60);
 const LARGEST_ANSWER: usize = 8 << 20;
+/// In one answer, so that the verdicts on them all fit into the decoder's budget, however they are mixed.
+const MOST_RECORDS: u64 = 50_000;
 /// Java sends nothing for the time that it is told, not even acknowledgements. Its fetches get no records meanwhile anyway.
 const LONGEST_PAUSE: Duration = Duration::from_millis(500);
 const RECORD_LIMIT: i8 = 1;
@@ -93,7 +95,7 @@ impl Handler for ShareFetchRequest {
             .flat_map(|topic| topic.partitions.iter().map(|&it| (topic.topic_id, it)));
         let mut fetch = Fetch {
             max_wait: Duration::from_millis(self.max_wait_ms.max(0) as u64).min(LONGEST_WAIT),
-            max_records: self.max_records.max(0) as u64,
+            max_records: (self.max_records.max(0) as u64).min(MOST_RECORDS),
             is_exact: self.share_acquire_mode == RECORD_LIMIT,
             max_bytes: (self.max_bytes.max(0) as usize).min(LARGEST_ANSWER),
         };

@@ -1,10 +1,9 @@
 //! DescribeShareGroupOffsets. A lag needs to know where the log ends, so the partitions' leaders are asked first.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use shoal_base::{BrokerId, Moment, Now, Offset, PartitionId};
+use shoal_base::{BrokerId, LeaderEpoch, Moment, Now, PartitionId, Version, earliest};
 use shoal_groups::{Answer, Question, ShareQuestion};
 use shoal_kafka_codec::ErrorCode;
 use shoal_kafka_codec::messages::describe_share_group_offsets_request::DescribeShareGroupOffsetsRequestGroup as AskedGroup;
@@ -17,8 +16,8 @@ use shoal_kafka_codec::messages::{
     DescribeShareGroupOffsetsRequest, DescribeShareGroupOffsetsResponse, TopicName,
 };
 use shoal_metadata::{Image, Operation, ResourceKind};
-use shoal_partitions::{FetchPosition, Isolation, ReplicaHandle};
-use shoal_shares::{Message, Post, Progress};
+use shoal_partitions::ReplicaHandle;
+use shoal_shares::{Bounds, Message, Post, Progress, Viewpoint};
 
 use crate::connections::Responder;
 use crate::failure::Outcome;
@@ -30,15 +29,17 @@ use crate::{Api, ConnectionId};
 
 /// The lags that are then unknown are told as -1.
 const LAG_QUERY_TIMEOUT: Duration = Duration::from_secs(1);
+/// A leader that is silent for so long is also asked by way of a third broker.
+const DETOUR_AFTER: Duration = Duration::from_millis(250);
 /// Of the partitions that all waiting requests ask about. Further requests get no lags.
-const MOST_ASKED: usize = 500_000;
+pub(super) const MOST_ASKED: usize = 500_000;
 
-/// By partition, and whether only committed records count.
-type Extents = BTreeMap<(PartitionId, bool), Range<Offset>>;
+type Extents = BTreeMap<Viewpoint, Bounds>;
 
 pub(crate) struct Lags {
     /// By serial, which is also the order of their deadlines.
     waiting: BTreeMap<u64, Waiting>,
+    detours: VecDeque<(Moment, u64)>,
     serial: u64,
 }
 
@@ -48,14 +49,14 @@ struct Waiting {
     due: Moment,
     asked: usize,
     /// The leaders that have yet to answer.
-    missing: usize,
+    missing: BTreeMap<BrokerId, BTreeSet<Viewpoint>>,
     extents: Extents,
 }
 
 impl Lags {
     pub fn new(seed: u64) -> Self {
         // An answer to an earlier run's question must not pass for one to ours.
-        Self { waiting: BTreeMap::new(), serial: seed >> 1 }
+        Self { waiting: BTreeMap::new(), detours: VecDeque::new(), serial: seed >> 1 }
     }
 
     pub fn forget(&mut self, connection: ConnectionId) {
@@ -63,7 +64,7 @@ impl Lags {
     }
 
     pub fn deadline(&self) -> Option<Moment> {
-        self.waiting.first_key_value().map(|(_, it)| it.due)
+        earliest([self.waiting.first_key_value().map(|(_, it)| it.due), self.detours.front().map(|it| it.0)])
     }
 }
 
@@ -75,10 +76,9 @@ impl Handler for DescribeShareGroupOffsetsRequest {
         let may_ask =
             |it: &&AskedGroup| to.rights.may(image, Operation::Describe, ResourceKind::Group, &it.group_id);
         for group in groups.iter().filter(may_ask).filter(|_| to.header.version >= 1) {
-            let reads_committed = image.group_config(&group.group_id).reads_committed;
-            for id in api.groups.coordinator.share_partitions(image, &group.group_id) {
+            for (id, epoch) in api.groups.coordinator.share_partitions(image, &group.group_id) {
                 if let Some((leader, _)) = replicas.leader_of(id) {
-                    questions.entry(leader).or_default().insert((id, reads_committed));
+                    questions.entry(leader).or_default().insert(viewpoint(image, &group.group_id, id, epoch));
                 }
             }
         }
@@ -87,50 +87,68 @@ impl Handler for DescribeShareGroupOffsetsRequest {
             return api.tell_lags(Call { now, replicas, to }, groups, Extents::new());
         }
         lags.serial += 1;
-        let (serial, due, missing) = (lags.serial, now.at + LAG_QUERY_TIMEOUT, questions.len());
-        lags.waiting.insert(serial, Waiting { groups, to, due, asked, missing, extents: Extents::new() });
-        for (leader, partitions) in questions {
-            let partitions = Vec::from_iter(partitions);
-            Post::direct(api.me, leader).send(now, replicas, &Message::AskExtents { serial, partitions });
+        let (serial, due) = (lags.serial, now.at + LAG_QUERY_TIMEOUT);
+        let waiting = Waiting { groups, to, due, asked, missing: questions, extents: Extents::new() };
+        waiting.ask(now, replicas, serial, Post::send);
+        lags.waiting.insert(serial, waiting);
+        lags.detours.push_back((now.at + DETOUR_AFTER, serial));
+    }
+}
+
+/// An older broker could not read a question that names an epoch.
+fn viewpoint(image: &Image, group: &str, id: PartitionId, epoch: Option<LeaderEpoch>) -> Viewpoint {
+    let (reads_committed, epoch) =
+        (image.group_config(group).reads_committed, epoch.filter(|_| image.version >= Version::V13));
+    Viewpoint { id, reads_committed, epoch }
+}
+
+impl Waiting {
+    fn ask(
+        &self,
+        now: Now,
+        replicas: &mut ReplicaHandle,
+        serial: u64,
+        send: fn(Post, Now, &mut ReplicaHandle, &Message),
+    ) {
+        for (&leader, asked) in &self.missing {
+            let message = if replicas.image().version >= Version::V13 {
+                Message::AskBounds { serial, asked: asked.iter().copied().collect() }
+            } else {
+                Message::AskExtents {
+                    serial,
+                    partitions: asked.iter().map(|it| (it.id, it.reads_committed)).collect(),
+                }
+            };
+            send(Post::direct(replicas.me(), leader), now, replicas, &message);
         }
     }
 }
 
-pub(super) fn tell_extents(
-    now: Now,
-    replicas: &mut ReplicaHandle,
-    back: Post,
-    serial: u64,
-    asked: Vec<(PartitionId, bool)>,
-) {
-    let extents = asked.into_iter().filter_map(|(id, reads_committed)| {
-        replicas.leading(id).ok().filter(|it| it.is_settled)?;
-        let offsets =
-            replicas.offsets_for(now, FetchPosition { id, offset: 0, epoch: -1, may_follow: false })?;
-        let isolation = if reads_committed { Isolation::ReadCommitted } else { Isolation::ReadUncommitted };
-        Some(((id, reads_committed), offsets.start..offsets.end_for(isolation)))
-    });
-    let message = Message::Extents { serial, extents: extents.collect() };
-    back.send(now, replicas, &message);
-}
-
 impl Api {
-    pub(super) fn handle_extents(
+    pub(super) fn handle_bounds(
         &mut self,
         now: Now,
         replicas: &mut ReplicaHandle,
+        from: BrokerId,
         serial: u64,
-        extents: Vec<((PartitionId, bool), Range<Offset>)>,
+        bounds: Vec<(Viewpoint, Bounds)>,
     ) {
         let Some(waiting) = self.shares.lags.waiting.get_mut(&serial) else { return };
-        waiting.extents.extend(extents);
-        waiting.missing -= 1;
-        if waiting.missing == 0 {
+        waiting.extents.extend(bounds);
+        waiting.missing.remove(&from);
+        if waiting.missing.is_empty() {
             self.end_wait_for_extents(now, replicas, serial);
         }
     }
 
     pub(super) fn poll_lags(&mut self, now: Now, replicas: &mut ReplicaHandle) {
+        let lags = &mut self.shares.lags;
+        while let Some((_, serial)) = lags.detours.pop_front_if(|(at, _)| *at <= now.at) {
+            lags.waiting
+                .get(&serial)
+                .into_iter()
+                .for_each(|it| it.ask(now, replicas, serial, Post::send_around));
+        }
         while let Some((&serial, _)) =
             self.shares.lags.waiting.first_key_value().filter(|(_, it)| it.due <= now.at)
         {
@@ -179,16 +197,14 @@ fn group(
             topics.filter(|it| rights.sees(image, it.0)).map(|(it, indexes)| (name_of(it), indexes)).collect()
         }
     };
-    let reads_committed = image.group_config(&asked.group_id).reads_committed;
     let topics = wanted.into_iter().map(|(name, indexes)| {
         let right = rights.on_topic(image, Operation::Describe, &name);
         let topic = right.ok().and_then(|()| image.topic_named(&name));
         let partitions = indexes.into_iter().map(|index| {
             let id = topic.and_then(|it| topics::partition_of(it, index).ok());
-            let told = partition(
-                id.and_then(|id| all.get(&id)),
-                id.and_then(|id| extents.get(&(id, reads_committed))),
-            );
+            let progress = id.and_then(|id| all.get(&id));
+            let seen = id.zip(progress).map(|(id, it)| viewpoint(image, &asked.group_id, id, it.epoch()));
+            let told = partition(progress, seen.and_then(|it| extents.get(&it)));
             told.with_partition_index(index).with_error_code(right.err().map_or(0, |it| it.code()))
         });
         let told = ToldTopic::default().with_partitions(partitions.collect());
@@ -197,7 +213,12 @@ fn group(
     told.with_topics(topics.collect())
 }
 
-fn partition(progress: Option<&Progress>, log: Option<&Range<Offset>>) -> ToldPartition {
+fn partition(progress: Option<&Progress>, log: Option<&Bounds>) -> ToldPartition {
+    let mut progress = progress.cloned();
+    if let Some((progress, end)) = progress.as_mut().zip(log.and_then(|it| it.end_of_epoch)) {
+        progress.cut_back(end);
+    }
+    let (progress, log) = (progress.as_ref(), log.map(|it| &it.readable));
     ToldPartition::default()
         .with_start_offset(progress.map_or(-1, |it| it.start().max(log.map_or(0, |log| log.start))))
         .with_leader_epoch(-1)

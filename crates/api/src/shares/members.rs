@@ -8,7 +8,7 @@ use shoal_kafka_codec::messages::{
     ShareGroupDescribeRequest, ShareGroupDescribeResponse, ShareGroupHeartbeatRequest,
     ShareGroupHeartbeatResponse, TopicName,
 };
-use shoal_metadata::{Image, Operation, ResourceKind};
+use shoal_metadata::{Image, Operation};
 use shoal_shares::{Beat, Described, Membership, Profile, Step};
 
 use super::check_group;
@@ -100,7 +100,7 @@ fn describe(image: &Image, rights: &Rights, answer: Answered) -> Result<Describe
         return Err(Failure::new(ErrorCode::GroupIdNotFound, "The group is not a share group."));
     };
     let mut topics = members.iter().flat_map(|it| &it.topics);
-    if !topics.all(|name| rights.may(image, Operation::Describe, ResourceKind::Topic, name)) {
+    if topics.any(|name| rights.on_topic(image, Operation::Describe, name).is_err()) {
         return Err(Failure::new(
             ErrorCode::TopicAuthorizationFailed,
             "The group reads a topic that you may not describe.",

@@ -1,19 +1,24 @@
 //! Share groups (KIP-932). Members and tools speak to the group's coordinator, and members get their records from the leaders.
 
+mod bounds;
 mod fetch;
 mod lags;
+mod letters;
 mod members;
 mod offsets;
 
 use std::collections::BTreeMap;
 
-use shoal_base::{BrokerId, Moment, Now, TransactionMessage, decode, earliest};
+use shoal_base::{BrokerId, Moment, Now, PartitionId, TransactionMessage, decode, earliest};
 use shoal_kafka_codec::ErrorCode;
 use shoal_metadata::Image;
 use shoal_partitions::ReplicaHandle;
-use shoal_shares::{Dispatcher, Message, Post, SINCE, ToLeader};
+use shoal_shares::{Bounds, Dispatcher, Message, Post, SINCE, ToLeader, Viewpoint};
+use slab::Slab;
 
+use self::bounds::{Form, Tellings};
 use self::lags::Lags;
+use self::letters::Receipt;
 use crate::connections::Responder;
 use crate::failure::Failure;
 use crate::{Api, ConnectionId};
@@ -23,15 +28,23 @@ pub(crate) struct Shares {
     /// Of the requests that the dispatcher has.
     responders: BTreeMap<ConnectionId, Responder>,
     pub lags: Lags,
+    pub tellings: Tellings,
+    receipts: Slab<Receipt>,
 }
 
 impl Shares {
     pub fn new(me: BrokerId, seed: u64) -> Self {
-        Self { dispatcher: Dispatcher::new(me, seed), responders: BTreeMap::new(), lags: Lags::new(seed) }
+        Self {
+            dispatcher: Dispatcher::new(me, seed),
+            responders: BTreeMap::new(),
+            lags: Lags::new(seed),
+            tellings: Tellings::default(),
+            receipts: Slab::new(),
+        }
     }
 
     pub fn deadline(&self) -> Option<Moment> {
-        earliest([self.dispatcher.deadline(), self.lags.deadline()])
+        earliest([self.dispatcher.deadline(), self.lags.deadline(), self.tellings.deadline()])
     }
 }
 
@@ -51,6 +64,7 @@ impl Api {
     pub(crate) fn poll_shares(&mut self, now: Now, replicas: &mut ReplicaHandle) {
         self.shares.dispatcher.poll(now, replicas);
         self.answer_share_fetches(now, replicas);
+        self.shares.tellings.poll(now, replicas);
         self.poll_lags(now, replicas);
     }
 
@@ -75,17 +89,30 @@ impl Api {
                 self.groups.coordinator.handle_share_leader(now, replicas, back, (group, partition), question)
             }
             Message::ToLeader { group, partition, answer } => {
-                self.shares.dispatcher.handle_answer(now, replicas.image(), &group, partition, answer)
+                self.shares.dispatcher.handle_answer(now, replicas, &group, partition, answer)
             }
             Message::DeadLetters { group, partition, serial, target, batch } => {
                 let receipt =
                     Message::ToLeader { group, partition, answer: ToLeader::LettersWritten { serial } };
-                self.shares.dispatcher.handle_letters(now, replicas, target, &batch, (back, receipt));
+                self.handle_letters(now, replicas, target, &batch, (back, receipt));
             }
             Message::AskExtents { serial, partitions } => {
-                lags::tell_extents(now, replicas, back, serial, partitions)
+                let asked = partitions.into_iter().map(without_epoch).collect();
+                self.shares.tellings.begin(now, replicas, (back, serial, Form::Extents), asked)
             }
-            Message::Extents { serial, extents } => self.handle_extents(now, replicas, serial, extents),
+            Message::AskBounds { serial, asked } => {
+                self.shares.tellings.begin(now, replicas, (back, serial, Form::Bounds), asked)
+            }
+            Message::Extents { serial, extents } => {
+                let bounds =
+                    |(asked, readable)| (without_epoch(asked), Bounds { readable, end_of_epoch: None });
+                self.handle_bounds(now, replicas, from, serial, extents.into_iter().map(bounds).collect())
+            }
+            Message::Bounds { serial, bounds } => self.handle_bounds(now, replicas, from, serial, bounds),
         }
     }
+}
+
+fn without_epoch((id, reads_committed): (PartitionId, bool)) -> Viewpoint {
+    Viewpoint { id, reads_committed, epoch: None }
 }

@@ -17,12 +17,23 @@ use shoal_metadata::{Operation, ResourceKind};
 use super::check_group;
 use crate::failure::{Failure, Outcome};
 use crate::handler::{Call, Handler};
+use crate::security::Rights;
 use crate::{Api, topics};
 
 /// For the audit log, if the caller has the right.
 fn line(call: &Call<'_>, operation: Operation, group: &str, verb: &str) -> Option<String> {
     let may = call.to.rights.may(call.replicas.image(), operation, ResourceKind::Group, group);
     may.then(|| format!("asks to {verb} offsets of the share group {group:?}"))
+}
+
+/// Says in the audit log how the request of that [`line`] has ended.
+fn conclude(rights: &Rights, group: &str, verb: &str, answer: &Result<Answer, Failure>) {
+    let what = format_args!("{verb} offsets of the share group {group:?}");
+    match answer {
+        Ok(_) => rights.audit(|| format!("has asked to {what}: done")),
+        Err(_) if is_forbidden(answer) => {}
+        Err(failure) => rights.audit(|| format!("has asked to {what}: {:?}", failure.code)),
+    }
 }
 
 /// Then nothing is said of its topics.
@@ -56,7 +67,9 @@ fn reset(request: AlterShareGroupOffsetsRequest, api: &mut Api, call: Call<'_>, 
     }));
     let (group, question) = (request.group_id.as_str(), Question::Share(ShareQuestion::Reset(starts)));
     let part = logged.and(check_group(image, group)).map(|()| (group, question));
+    let (rights, name) = (call.to.rights.clone(), request.group_id.clone());
     api.groups.ask_one(call, part, move |_, answer| {
+        conclude(&rights, &name, "reset", &answer);
         topics.retain(|_| !is_forbidden(&answer));
         let partitions = topics.iter_mut().flat_map(|it| &mut it.partitions);
         partitions.filter(|it| it.error_code == 0).for_each(|it| it.error_code = answer.code());
@@ -84,7 +97,9 @@ fn forget(
     let topics = Vec::from_iter(request.topics.into_iter().map(|it| (find(&it.topic_name), it.topic_name)));
     let doomed = BTreeSet::from_iter(topics.iter().filter_map(|it| Some(it.0.ok()?.0)));
     let part = logged.map(|()| (request.group_id.as_str(), Question::Share(ShareQuestion::Forget(doomed))));
-    api.groups.ask_one(call, part, |_, answer| {
+    let (rights, name) = (call.to.rights.clone(), request.group_id.clone());
+    api.groups.ask_one(call, part, move |_, answer| {
+        conclude(&rights, &name, "delete", &answer);
         let response = DeleteShareGroupOffsetsResponse::default().with_error_code(answer.code());
         let response = response.with_error_message(answer.message());
         let topics = topics.into_iter().filter(|_| !is_forbidden(&answer)).map(|(found, name)| {

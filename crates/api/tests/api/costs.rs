@@ -34,7 +34,10 @@ fn parsing_a_small_write() {
     let by_library = time(100_000, || {
         let mut body = frame.clone();
         RequestHeader::decode(&mut body, 2).unwrap();
-        let request: ProduceRequest = shoal_kafka_codec::decode(body, 13, usize::MAX).unwrap().message;
+        let request: ProduceRequest =
+            shoal_kafka_codec::decode(body, 13, usize::MAX, shoal_kafka_codec::Density::Usual)
+                .unwrap()
+                .message;
         let records = request.topic_data[0].partition_data[0].records.as_ref().unwrap();
         shoal_records::validate(records, &mut shoal_records::Allowance::of(0)).unwrap()
     });

@@ -2,10 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use shoal_base::{BrokerId, TopicId};
+use shoal_base::{BrokerId, TopicId, Version};
 use shoal_metadata::{
-    Author, ConfigKind, GroupConfig, ListEdit, RecalledConfigs, Record, RefusalKind, Settings, TopicConfig,
-    check_keys_exist_in, subject_of_config,
+    Author, Caller, ConfigKind, GroupConfig, ListEdit, RecalledConfigs, Record, RefusalKind, Settings,
+    TopicConfig, check_keys_exist_in, subject_of_config,
 };
 
 use super::{Answer, find_topic, refuse};
@@ -70,13 +70,26 @@ pub fn cluster(draft: &mut Draft, changes: Changes, replace: bool) -> Answer {
     Ok(())
 }
 
-pub fn group(draft: &mut Draft, name: String, changes: Changes, replace: bool) -> Answer {
-    let before = &draft.image().group_config(&name).given;
-    let config = GroupConfig::parse(merge(before, changes, replace))?;
-    check_keys_exist_in(draft.image().version, &config.given)?;
-    if config.given != *before {
+pub fn group(
+    draft: &mut Draft,
+    name: String,
+    changes: Changes,
+    replace: bool,
+    caller: Option<&Caller>,
+) -> Answer {
+    let (before, version) = (draft.image().group_config(&name), draft.image().version);
+    let setter = |key: &str| match replace || changes.contains_key(key) {
+        true => caller.filter(|_| version >= Version::V13),
+        false => before.setters.get(key),
+    };
+    let setters = GroupConfig::COPYING.map(|key| Some((key.to_owned(), setter(key)?.clone())));
+    let mut config = GroupConfig::parse(merge(&before.given, changes, replace))?;
+    config.setters =
+        setters.into_iter().flatten().filter(|(key, _)| config.given.contains_key(key)).collect();
+    check_keys_exist_in(version, &config.given)?;
+    if config != *before {
         let note = format!("group {name:?} now has {}", in_words(&config.given));
-        draft.push(Record::GroupConfigured(name, Box::new(config)));
+        config.into_records(&name).for_each(|record| draft.push(record));
         draft.note(note);
     }
     Ok(())

@@ -1,6 +1,6 @@
 //! The steps that the holder of a [term](super::terms) takes: cuts, what it notes, and promotions.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rand::rngs::SmallRng;
 use shoal_base::{Offset, mark};
@@ -43,7 +43,7 @@ pub fn change(draft: &mut Draft, layout: &mut Option<Layout>, rng: &mut SmallRng
                 return refuse(RefusalKind::Displaced, "A later note has replaced this one.");
             }
             set_tenure(draft, term, Tenure { noted: serial, ..tenure });
-            facts.into_iter().for_each(|fact| note(draft, fact));
+            note(draft, facts);
         }
         Step::MakeStage(copy) => {
             let (topic, state) = held(draft.image(), term, copy)?;
@@ -197,19 +197,30 @@ fn check_ends(topic: &Topic, ends: &[Offset]) -> Answer {
     if ends.len() == topic.partitions.len() { Ok(()) } else { refuse(RefusalKind::Displaced, message) }
 }
 
-fn note(draft: &mut Draft, fact: Fact) {
-    let exists = |topic| draft.image().topic_with_uuid(topic).is_some();
-    match fact {
-        Fact::Flaw { topic, .. } | Fact::Alone(topic) if !exists(topic) => {}
-        Fact::Flaw { topic, index, words } => edit(draft, topic, |state| match words {
-            Some(words) => {
-                _ = state.flaws.insert(index, words[..words.floor_char_boundary(LONGEST_TEXT)].into())
+/// A copy's state is recorded whole, so all its flaws go into one record.
+fn note(draft: &mut Draft, facts: Vec<Fact>) {
+    let mut flaws = BTreeMap::<Uuid, Vec<_>>::new();
+    for fact in facts {
+        let exists = |topic| draft.image().topic_with_uuid(topic).is_some();
+        match fact {
+            Fact::Flaw { topic, .. } | Fact::Alone(topic) if !exists(topic) => {}
+            Fact::Flaw { topic, index, words } => flaws.entry(topic).or_default().push((index, words)),
+            Fact::Alone(topic) => edit(draft, topic, |state| state.is_alone = true),
+            Fact::Restored => push(draft, CopyRecord::Restored),
+            Fact::Right { source, mark, state } => push(draft, CopyRecord::Right { source, mark, state }),
+        }
+    }
+    for (topic, flaws) in flaws {
+        edit(draft, topic, |state| {
+            for (index, words) in flaws {
+                match words {
+                    Some(words) => {
+                        state.flaws.insert(index, words[..words.floor_char_boundary(LONGEST_TEXT)].into())
+                    }
+                    None => state.flaws.remove(&index),
+                };
             }
-            None => _ = state.flaws.remove(&index),
-        }),
-        Fact::Alone(topic) => edit(draft, topic, |state| state.is_alone = true),
-        Fact::Restored => push(draft, CopyRecord::Restored),
-        Fact::Right { source, mark, state } => push(draft, CopyRecord::Right { source, mark, state }),
+        });
     }
 }
 

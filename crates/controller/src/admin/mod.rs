@@ -22,7 +22,7 @@ use std::net::IpAddr;
 use rand::rngs::SmallRng;
 use shoal_base::{BrokerId, PartitionId, TopicId, mark};
 use shoal_metadata::{
-    Acl, Admin, Author, Copies, Fenced, FencingToken, Image, Partition, Record, Refusal, RefusalKind,
+    Acl, Admin, Author, Caller, Copies, Fenced, FencingToken, Image, Partition, Record, Refusal, RefusalKind,
     Subjects, Topic,
 };
 
@@ -54,6 +54,8 @@ pub struct Desk<'a> {
     overridden: Vec<PartitionId>,
     acls_added: usize,
     acls_removed: usize,
+    /// Of the request that is being decided, if ACLs bind it.
+    caller: Option<Caller>,
     /// By the last request, until they are taken.
     pub deleted_acls: Vec<Acl>,
     /// What the requests so far have taken.
@@ -74,6 +76,7 @@ impl<'a> Desk<'a> {
             overridden,
             acls_added: 0,
             acls_removed: 0,
+            caller: None,
             deleted_acls: Vec::new(),
             effort: 0,
         }
@@ -86,6 +89,7 @@ impl<'a> Desk<'a> {
         admin: Admin,
         fencing_token: Option<&FencingToken>,
     ) -> Answer {
+        self.caller = fencing_token.and_then(|it| it.caller.clone());
         let subjects = Subjects::of(draft.image(), &admin);
         if let Some(fenced) =
             fencing_token.and_then(|fencing_token| subjects.fence(draft.image(), fencing_token, &admin))
@@ -106,7 +110,9 @@ impl<'a> Desk<'a> {
     fn image_if_changed(&mut self, draft: &Draft, admin: &Admin) -> Option<Image> {
         self.effort += effort::of_rehearsal(draft.image(), admin);
         draft.rehearse(|draft| {
-            Desk::new(self.reports, self.samples, self.rng).answer(draft, admin.clone()).ok()?;
+            let mut desk =
+                Desk { caller: self.caller.clone(), ..Desk::new(self.reports, self.samples, self.rng) };
+            desk.answer(draft, admin.clone()).ok()?;
             (draft.len() > 0).then(|| draft.image().clone())
         })
     }
@@ -157,7 +163,7 @@ impl<'a> Desk<'a> {
                 configs::topic_lists(draft, topic, changes, edits)
             }
             Admin::ConfigureGroup { group, changes, replace } => {
-                configs::group(draft, group, changes, replace)
+                configs::group(draft, group, changes, replace, self.caller.as_ref())
             }
             Admin::ConfigureCluster { changes, replace } => configs::cluster(draft, changes, replace),
             Admin::DeleteRecords { partition, floor, .. } if draft.image().is_tiered(partition.topic) => {

@@ -8,7 +8,7 @@ use jiff::{Span, SpanRelativeTo};
 
 use super::ConfigKind::{Boolean, Int, Text};
 use super::{ConfigKey, Parsed, between, boolean, in_range, one_of, set_all};
-use crate::{Image, Refusal, RefusalKind, Topic};
+use crate::{Caller, Image, Operation, Record, Refusal, RefusalKind, ResourceKind, Topic};
 
 /// Where a share group begins in a partition that it has never read.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -34,9 +34,22 @@ pub struct GroupConfig {
     pub may_renew: bool,
     pub dead_letter_topic: Option<String>,
     pub copies_dead_letters: bool,
+    /// Who has last set each of the [`Self::COPYING`] keys, if ACLs bind that user. Since cluster version 13.
+    pub setters: BTreeMap<String, Caller>,
 }
 
 impl GroupConfig {
+    /// The keys that have records copied out of their topics.
+    pub const COPYING: [&str; 2] =
+        ["errors.deadletterqueue.topic.name", "errors.deadletterqueue.copy.record.enable"];
+
+    /// A dead letter copies a record only with the rights of those who have asked for that.
+    pub fn setter_who_may_not_read(&self, image: &Image, topic: &str) -> Option<&str> {
+        let barred =
+            self.setters.values().find(|it| !it.may(image, Operation::Read, ResourceKind::Topic, topic));
+        barred.map(|it| it.principal.as_str())
+    }
+
     pub const KEYS: &[ConfigKey<Self>] = &[
         ConfigKey {
             name: "share.auto.offset.reset",
@@ -116,6 +129,12 @@ impl GroupConfig {
             set: |it, value| boolean(value).map(|copies| it.copies_dead_letters = copies),
         },
     ];
+
+    pub fn into_records(mut self, group: &str) -> impl Iterator<Item = Record> + use<> {
+        let setters = Vec::from_iter(std::mem::take(&mut self.setters));
+        let by = (!setters.is_empty()).then(|| Record::GroupConfiguredBy(group.to_owned(), setters));
+        [Record::GroupConfigured(group.to_owned(), Box::new(self))].into_iter().chain(by)
+    }
 
     pub fn parse(given: BTreeMap<String, String>) -> Result<Self, Refusal> {
         let mut config = Self::default();

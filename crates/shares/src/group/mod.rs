@@ -4,10 +4,14 @@ mod deal;
 mod members;
 mod tenures;
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use shoal_base::{LeaderEpoch, Moment, Offset, PartitionId, TopicId, Undecodable, decode, encode};
+use shoal_base::{
+    LeaderEpoch, Moment, Offset, PartitionId, TopicId, Undecodable, Version, decode, earliest, encode,
+};
 use shoal_metadata::{GroupConfig, Image};
 
 #[cfg(test)]
@@ -18,6 +22,8 @@ pub use self::members::{Beat, Described, Membership, Profile, Step};
 pub(crate) use self::tenures::Saved;
 use self::tenures::Tenures;
 use crate::{Progress, ToCoordinator, ToLeader};
+
+const REMIND_EVERY: Duration = Duration::from_secs(2);
 
 /// Each record makes sense by itself, so a crash may keep any prefix of them.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -41,6 +47,11 @@ pub struct Host<'a> {
 }
 
 impl Host<'_> {
+    /// Whether the partition's dead records get letters. Those must name its topic.
+    fn has_letters_of(&self, id: PartitionId) -> bool {
+        self.config.dead_letter_topic.is_some() && self.image.partition(id).is_some()
+    }
+
     fn save(&mut self, key: Key<'_>, value: &impl Serialize) {
         (self.write)(key, Some(&encode(value)));
     }
@@ -52,6 +63,8 @@ pub enum Refusal {
     /// The member is to join again, and name its topics.
     Fenced,
     NotEmpty,
+    /// It would drop dead letters.
+    OwesLetters,
     Full,
     Invalid(&'static str),
 }
@@ -60,6 +73,8 @@ pub enum Refusal {
 pub struct Group {
     members: Members,
     tenures: Tenures,
+    /// While dead letters are owed: when their leaders are next told so.
+    reminds_at: Option<Moment>,
 }
 
 impl Group {
@@ -93,6 +108,7 @@ impl Group {
     pub fn resume(&mut self, host: &mut Host) {
         self.tenures.drop_forgotten(host);
         self.members.resume(host);
+        self.plan_reminders(host);
     }
 
     /// `None` for a member that has left.
@@ -100,12 +116,23 @@ impl Group {
         self.members.beat(host, beat)
     }
 
-    pub fn tick(&mut self, host: &mut Host) {
+    /// Returns the partitions whose leaders are to be sent [`ToLeader::LettersOwed`].
+    pub fn tick(&mut self, host: &mut Host) -> Vec<PartitionId> {
         self.members.remove_silent(host);
+        let is_due = self.reminds_at.take_if(|at| *at <= host.now).is_some();
+        self.plan_reminders(host);
+        Vec::from_iter(self.tenures.owing().take_while(|_| is_due && host.image.version >= Version::V13))
+    }
+
+    /// A leader knows of a group only once a member has fetched, and dead letters must not wait for one.
+    fn plan_reminders(&mut self, host: &Host) {
+        if self.tenures.owing().next().is_some() {
+            self.reminds_at.get_or_insert(host.now + REMIND_EVERY);
+        }
     }
 
     pub fn deadline(&self) -> Option<Moment> {
-        self.members.deadline()
+        earliest([self.members.deadline(), self.reminds_at])
     }
 
     /// Forgets the progress in deleted topics.
@@ -124,11 +151,14 @@ impl Group {
         match question {
             ToCoordinator::Open { serial, epoch, start } => {
                 // Or a member that lingers would bring back what an operator has deleted.
-                let is_wanted = self.members.subscribe_to(&host.image.topic(id.topic)?.name);
+                let is_wanted = self.members.subscribe_to(&host.image.topic(id.topic)?.name)
+                    || self.tenures.owes_letters_in(id);
                 is_wanted.then(|| self.tenures.open(host, id, serial, epoch, start))?
             }
             ToCoordinator::Save { tenure, version, progress } => {
-                Some(self.tenures.save(host, id, tenure, version, progress))
+                let answer = self.tenures.save(host, id, tenure, version, progress);
+                self.plan_reminders(host);
+                Some(answer)
             }
         }
     }
@@ -138,11 +168,15 @@ impl Group {
         self.members.describe()
     }
 
-    pub fn progress(&self) -> impl Iterator<Item = (PartitionId, &Progress)> {
-        self.tenures.progress()
+    /// Wherever it is known which records are the group's.
+    pub fn progress<'a>(
+        &'a self,
+        image: &'a Image,
+    ) -> impl Iterator<Item = (PartitionId, Cow<'a, Progress>)> {
+        self.tenures.progress(image)
     }
 
-    /// Makes every record from these offsets on new, and all earlier ones settled.
+    /// Makes every record from these offsets on new, and all earlier ones settled but for their dead letters.
     pub fn reset(&mut self, host: &mut Host, starts: BTreeMap<PartitionId, Offset>) -> Result<(), Refusal> {
         self.check_empty()?;
         self.tenures.reset(host, starts)
@@ -155,7 +189,11 @@ impl Group {
         topics: Option<&BTreeSet<TopicId>>,
     ) -> Result<BTreeSet<TopicId>, Refusal> {
         self.check_empty()?;
-        Ok(self.tenures.delete_if(host, |id| topics.is_none_or(|topics| topics.contains(&id.topic))))
+        let is_doomed = |id: PartitionId| topics.is_none_or(|topics| topics.contains(&id.topic));
+        if self.tenures.owing().any(|id| is_doomed(id) && host.has_letters_of(id)) {
+            return Err(Refusal::OwesLetters);
+        }
+        Ok(self.tenures.delete_if(host, is_doomed))
     }
 
     fn check_empty(&self) -> Result<(), Refusal> {

@@ -1,11 +1,14 @@
 //! A group's progress in each partition, and the one leader that may change it.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use shoal_base::{LeaderEpoch, Offset, PartitionId, TopicId, mark};
+use shoal_metadata::Image;
 
 use super::{Host, Key, Refusal};
+use crate::progress::Unsettled;
 use crate::{Progress, ToLeader};
 
 const ENTRY_BYTES: usize = 128;
@@ -33,6 +36,8 @@ struct Tenure {
 #[derive(Default)]
 pub struct Tenures {
     saved: BTreeMap<PartitionId, Saved>,
+    /// Those with dead records.
+    owing: BTreeSet<PartitionId>,
     bytes: usize,
     /// Until it is resumed: the coordinator's epoch at each partition's last record.
     written_in: BTreeMap<PartitionId, LeaderEpoch>,
@@ -47,8 +52,26 @@ impl Tenures {
         self.bytes
     }
 
-    pub fn progress(&self) -> impl Iterator<Item = (PartitionId, &Progress)> {
-        self.saved.iter().map(|(&id, saved)| (id, &saved.progress))
+    /// A partition that was added to one of its topics counts from its start, though no leader has opened it.
+    pub fn progress<'a>(
+        &'a self,
+        image: &'a Image,
+    ) -> impl Iterator<Item = (PartitionId, Cow<'a, Progress>)> {
+        let topics = BTreeMap::from_iter(self.saved.iter().map(|(id, it)| (id.topic, it.first_partitions)));
+        let added = topics.into_iter().flat_map(|(topic, first)| {
+            (first..partitions_of(image, topic)).map(move |index| PartitionId { topic, index })
+        });
+        let unopened =
+            added.filter(|id| !self.saved.contains_key(id)).map(|id| (id, Cow::Owned(Progress::at(0))));
+        self.saved.iter().map(|(&id, saved)| (id, Cow::Borrowed(&saved.progress))).chain(unopened)
+    }
+
+    pub fn owing(&self) -> impl Iterator<Item = PartitionId> {
+        self.owing.iter().copied()
+    }
+
+    pub fn owes_letters_in(&self, id: PartitionId) -> bool {
+        self.owing.contains(&id)
     }
 
     pub fn restore(&mut self, written_in: LeaderEpoch, id: PartitionId, saved: Option<Saved>) {
@@ -129,10 +152,17 @@ impl Tenures {
         if starts.keys().filter(|id| !self.saved.contains_key(id)).count() * ENTRY_BYTES > host.room {
             return Err(Refusal::Full);
         }
+        // A record cannot both be new and wait for its letter.
+        let revives =
+            |(&id, &start)| host.has_letters_of(id) && self.dead_in(id).any(|it| start < it.offsets.end);
+        if starts.iter().any(revives) {
+            return Err(Refusal::OwesLetters);
+        }
         for (id, start) in starts {
             let epoch = self.saved.get(&id).map(|it| it.epoch).unwrap_or_default();
+            let unsettled = self.dead_in(id).filter(|_| host.has_letters_of(id)).cloned().collect();
             let progress =
-                Progress { epoch: host.image.partition(id).map(|it| it.epoch), ..Progress::at(start) };
+                Progress { end: start, unsettled, epoch: host.image.partition(id).map(|it| it.epoch) };
             let first_partitions = self.first_partitions(host, id.topic);
             self.write(host, id, Saved { progress, tenure: None, epoch, first_partitions });
         }
@@ -152,11 +182,14 @@ impl Tenures {
         doomed.into_iter().map(|id| id.topic).collect()
     }
 
+    fn dead_in(&self, id: PartitionId) -> impl Iterator<Item = &Unsettled> {
+        self.saved.get(&id).into_iter().flat_map(|it| it.progress.dead())
+    }
+
     fn first_partitions(&self, host: &Host, topic: TopicId) -> u32 {
         let first =
             self.saved.range(PartitionId { topic, index: 0 }..).next().filter(|(id, _)| id.topic == topic);
-        let present = || host.image.topic(topic).map_or(0, |it| it.partitions.len() as u32);
-        first.map_or_else(present, |(_, saved)| saved.first_partitions)
+        first.map_or_else(|| partitions_of(host.image, topic), |(_, saved)| saved.first_partitions)
     }
 
     fn write(&mut self, host: &mut Host, id: PartitionId, saved: Saved) {
@@ -167,10 +200,18 @@ impl Tenures {
     fn set(&mut self, id: PartitionId, saved: Option<Saved>) {
         let weight = |it: &Saved| ENTRY_BYTES + it.progress.bytes();
         self.bytes += saved.as_ref().map_or(0, weight);
+        match saved.as_ref().and_then(|it| it.progress.dead().next()) {
+            Some(_) => self.owing.insert(id),
+            None => self.owing.remove(&id),
+        };
         let before = match saved {
             Some(saved) => self.saved.insert(id, saved),
             None => self.saved.remove(&id),
         };
         self.bytes -= before.as_ref().map_or(0, weight);
     }
+}
+
+fn partitions_of(image: &Image, topic: TopicId) -> u32 {
+    image.topic(topic).map_or(0, |it| it.partitions.len() as u32)
 }

@@ -6,10 +6,11 @@ use std::ops::Range;
 use std::task::Poll;
 
 use shoal_base::{Batch, NewBatch, Now, Offset, PartitionId, mark};
-use shoal_metadata::{GroupConfig, Image, Topic};
-use shoal_partitions::{Read, ReplicaHandle};
-use shoal_records::{BatchBuilder, Codec, Record, Records};
+use shoal_metadata::{Image, Topic};
+use shoal_partitions::{FetchPosition, Read, ReplicaHandle, Serving};
+use shoal_records::{BatchBuilder, Codec, Record};
 
+use super::inflation::Inflater;
 use crate::progress::Death;
 
 /// Of the records that one batch of letters is about.
@@ -21,7 +22,7 @@ const OVERHEAD_BYTES: usize = 512;
 pub type Dead = (Range<Offset>, u16, Death);
 
 /// The error says what is wrong with it.
-pub fn check_topic(topic: Option<&Topic>) -> Result<&Topic, &'static str> {
+pub fn check_topic_for_letters(topic: Option<&Topic>) -> Result<&Topic, &'static str> {
     match topic.ok_or("does not exist")? {
         topic if !topic.config.takes_dead_letters => Err("lacks errors.deadletterqueue.group.enable=true"),
         topic if topic.config.retention.compact => Err("is compacted"),
@@ -42,38 +43,48 @@ pub struct Letters<'a> {
 
 impl<'a> Letters<'a> {
     pub fn new(
-        now: Now,
+        unix_ms: i64,
         image: &'a Image,
         group: &'a str,
         id: PartitionId,
         target: &'a Topic,
     ) -> Option<Self> {
         let (source, builder) = ((image.topic(id.topic)?.name.as_str(), id), BatchBuilder::default());
-        Some(Self { group, source, target, unix_ms: now.unix_ms, builder, covered: Vec::new() })
+        Some(Self { group, source, target, unix_ms, builder, covered: Vec::new() })
     }
 
-    /// For the first of the dead. The `batches` begin there, unless nothing is to be copied.
-    pub fn write(mut self, dead: &[Dead], batches: &[Batch]) -> (NewBatch, Vec<Range<Offset>>) {
+    /// For the first of the dead. `None` if not even one letter may be written yet.
+    pub fn write(
+        mut self,
+        dead: &[Dead],
+        copied: &Copied,
+        inflater: &mut Inflater,
+    ) -> Option<(NewBatch, Vec<Range<Offset>>)> {
         let mut dead = dead.iter().flat_map(|it| it.0.clone().map(|offset| (offset, it.1, it.2))).peekable();
-        let end = batches.last().map_or(Offset::MAX, |last| last.header().end_offset());
-        let mut has_room = true;
-        for batch in batches {
-            let is_wanted = has_room && dead.peek().is_some_and(|it| it.0 < batch.header().end_offset());
-            let Some(mut records) = is_wanted.then(|| Records::of(batch).ok()).flatten() else { continue };
-            while has_room && let Ok(Some(record)) = records.next_record() {
-                while has_room && let Some(next) = dead.next_if(|it| it.0 <= record.offset) {
-                    has_room = self.push(next, Some(&record).filter(|it| it.offset == next.0));
-                }
+        let end = copied.batches.last().map_or(Offset::MAX, |last| last.header().end_offset());
+        let mut goes_on = true;
+        for batch in &copied.batches {
+            let batch_end = batch.header().end_offset();
+            if !goes_on || dead.peek().is_none_or(|it| batch_end <= it.0) {
+                continue;
             }
+            let read = inflater.read(batch, |records| {
+                while goes_on
+                    && dead.peek().is_some_and(|it| it.0 < batch_end)
+                    && let Ok(Some(record)) = records.next_record()
+                {
+                    while goes_on && let Some(next) = dead.next_if(|it| it.0 <= record.offset) {
+                        let is_its_own = record.offset == next.0 && copied.start <= next.0;
+                        goes_on = self.push(next, is_its_own.then_some(&record));
+                    }
+                }
+            });
+            goes_on &= read.is_ready();
         }
-        while has_room && let Some(next) = dead.next_if(|it| it.0 < end) {
-            has_room = self.push(next, None);
+        while goes_on && let Some(next) = dead.next_if(|it| it.0 < end) {
+            goes_on = self.push(next, None);
         }
-        let mut batch = self.builder.finish(Codec::None, None);
-        if self.target.config.log_append_time {
-            batch.set_log_append_time(self.unix_ms);
-        }
-        (batch, self.covered)
+        (!self.builder.is_empty()).then(|| (self.builder.finish(Codec::None, None), self.covered))
     }
 
     /// Returns whether there was room, as there always is for the first. A record that no batch could hold is not copied.
@@ -110,19 +121,26 @@ impl<'a> Letters<'a> {
     }
 }
 
-/// What the letters from this offset on copy. `None` until the partition is readable again.
-pub fn read_copied(
-    replicas: &mut ReplicaHandle,
-    id: PartitionId,
-    from: Offset,
-    config: &GroupConfig,
-) -> Option<Vec<Batch>> {
-    if !config.copies_dead_letters {
-        return Some(Vec::new());
-    }
-    let is_readable = from < replicas.leading(id).ok()?.high_watermark;
-    match replicas.read(Read::by_broker(id, from, READ_BYTES)) {
-        Ok(Poll::Ready(span)) if is_readable => Some(span.into_batches().collect()),
-        _ => None,
+/// The records that letters copy.
+#[derive(Default)]
+pub struct Copied {
+    batches: Vec<Batch>,
+    /// Of the log. The first batch may still hold deleted records from before that.
+    start: Offset,
+}
+
+impl Copied {
+    /// From this offset on. `None` until the partition is readable again.
+    pub fn read(now: Now, replicas: &mut ReplicaHandle, id: PartitionId, from: Offset) -> Option<Self> {
+        let extent =
+            replicas.examine(now, FetchPosition { id, offset: from, epoch: -1, may_follow: false }).ok()?;
+        let is_clean = matches!(extent.serving, Serving::AsLeader { must_compact_first: false, .. });
+        if !is_clean || extent.offsets.high_watermark <= from {
+            return None;
+        }
+        let Poll::Ready(span) = replicas.read(Read::by_broker(id, from, READ_BYTES)).ok()? else {
+            return None;
+        };
+        Some(Self { batches: span.into_batches().collect(), start: extent.offsets.start })
     }
 }

@@ -1,6 +1,8 @@
 //! Share groups at the leaders of their partitions: sessions, locks, and the requests that wait for records or for a coordinator.
 
+mod inflation;
 mod letters;
+mod mail;
 mod opening;
 mod pending;
 mod queue;
@@ -11,12 +13,13 @@ mod window;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use shoal_base::{BrokerId, Moment, NewBatch, Now, PartitionId, Shares, earliest, mark};
+use shoal_base::{Account, BrokerId, Moment, Now, PartitionId, Shares, earliest, mark};
 use shoal_kafka_codec::ErrorCode;
 use shoal_metadata::{Delta, GroupConfig, Image};
-use shoal_partitions::{Claim, ConnectionId, Isolation, Owner, ReplicaHandle, Waiter};
-use slab::Slab;
+use shoal_partitions::{Claim, ConnectionId, Isolation, ReplicaHandle};
 
+use self::inflation::Inflation;
+pub use self::letters::check_topic_for_letters;
 use self::pending::Pending;
 use self::queue::{Queue, QueueKey, Voice};
 pub use self::request::{Answer, Delivery, Fetch, Named, Part, Request, SessionStep};
@@ -24,12 +27,10 @@ use self::sessions::Sessions;
 use self::taking::Supply;
 use self::window::SessionId;
 pub use self::window::{Acknowledgement, Verdict};
-use crate::{Message, Post, ToLeader};
+use crate::ToLeader;
 
 /// What the sessions and locks of one broker take, by their users. Without room no session opens, and no new record is locked.
 type Room = Shares<{ 512 << 20 }>;
-/// Of dead letters that are being appended here. The senders of any more try again.
-const MOST_LETTERS: usize = 256;
 
 /// A later request has a higher one.
 type RequestId = u64;
@@ -45,8 +46,7 @@ pub struct Dispatcher {
     by_connection: BTreeMap<ConnectionId, RequestId>,
     deadlines: BTreeSet<(Moment, RequestId)>,
     answers: VecDeque<(ConnectionId, Result<Answer, ErrorCode>)>,
-    /// What to say once each batch of dead letters is committed.
-    receipts: Slab<(Post, Message)>,
+    inflation: Inflation,
     serials: u64,
     room: Room,
 }
@@ -63,7 +63,7 @@ impl Dispatcher {
             by_connection: BTreeMap::new(),
             deadlines: BTreeSet::new(),
             answers: VecDeque::new(),
-            receipts: Slab::new(),
+            inflation: Inflation::NONE,
             // An answer to an earlier run's question must not pass for one to ours.
             serials: seed >> 1,
             room: Room::default(),
@@ -129,13 +129,22 @@ impl Dispatcher {
             }
         }
         if delta.everything || !delta.stirred_topics.is_empty() {
-            self.stirred
-                .extend(self.queues.iter().filter(|it| it.1.awaits_coordinator()).map(|it| it.0.clone()));
+            self.stirred.extend(self.queues.iter().filter(|it| it.1.awaits_others()).map(|it| it.0.clone()));
         }
     }
 
-    pub fn handle_answer(&mut self, now: Now, image: &Image, group: &str, id: PartitionId, answer: ToLeader) {
-        let key = (id, group.into());
+    pub fn handle_answer(
+        &mut self,
+        now: Now,
+        replicas: &ReplicaHandle,
+        group: &str,
+        id: PartitionId,
+        answer: ToLeader,
+    ) {
+        let (key, image) = ((id, group.into()), replicas.image());
+        if answer == ToLeader::LettersOwed {
+            _ = self.queue_for(now.at, replicas, Account::UNBOUND, &key.1, id, false);
+        }
         match self.queues.get_mut(&key).map(|queue| queue.handle_answer(answer)) {
             Some(true) => _ = self.stirred.insert(key),
             Some(false) => {
@@ -143,38 +152,6 @@ impl Dispatcher {
                 self.drop_queue(now.at, image, &key, ErrorCode::NotLeaderOrFollower);
             }
             None => {}
-        }
-    }
-
-    /// Appends another leader's dead letters, and then sends it the `receipt`. A failure gets no answer.
-    pub fn handle_letters(
-        &mut self,
-        now: Now,
-        replicas: &mut ReplicaHandle,
-        target: PartitionId,
-        batch: &[u8],
-        receipt: (Post, Message),
-    ) {
-        let waiter = Waiter { owner: Owner::DeadLetters, index: self.receipts.vacant_key() as u64 };
-        if self.receipts.len() < MOST_LETTERS
-            && letters::check_topic(replicas.image().topic(target.topic)).is_ok()
-            && let Ok(batch) = NewBatch::copy_from(batch)
-            && replicas.append(now, target, batch, waiter).is_ok()
-        {
-            self.receipts.insert(receipt);
-        }
-    }
-
-    pub fn handle_written(
-        &mut self,
-        now: Now,
-        replicas: &mut ReplicaHandle,
-        waiter: Waiter,
-        succeeded: bool,
-    ) {
-        let (post, receipt) = self.receipts.remove(waiter.index as usize);
-        if succeeded {
-            post.send(now, replicas, &receipt);
         }
     }
 
@@ -186,13 +163,13 @@ impl Dispatcher {
         if self.stirred.is_empty() {
             return;
         }
-        // All are served before any speaks, so that one save has all that this poll changes.
-        for key in self.stirred.clone() {
-            self.visit(now, replicas, &key, |queue, voice, _| queue.advance(voice));
-            self.serve(now, replicas, &key);
-        }
+        // All advance before any is served, so that a fetch walks its partitions once. All are served before any speaks, so that
+        // one save has all that this poll changes.
+        let stirred = self.stirred.clone();
+        stirred.iter().for_each(|key| self.visit(now, replicas, key, Queue::advance));
+        stirred.iter().for_each(|key| self.serve(now, replicas, key));
         while let Some(key) = self.stirred.pop_first() {
-            self.visit(now, replicas, &key, Queue::speak);
+            self.visit(now, replicas, &key, |queue, voice, _, _| queue.speak(voice));
             self.release_saved(now, replicas, &key);
             self.update_books(now.at, key);
         }
@@ -208,11 +185,12 @@ impl Dispatcher {
         now: Now,
         replicas: &mut ReplicaHandle,
         key: &QueueKey,
-        act: fn(&mut Queue, &mut Voice, &mut u64),
+        act: fn(&mut Queue, &mut Voice, &mut u64, &mut Inflation),
     ) {
         if let Some(queue) = self.queues.get_mut(key) {
             let config = &replicas.image().shared_group_config(&key.1);
-            act(queue, &mut Voice { now, me: self.me, key, config, replicas }, &mut self.serials);
+            let voice = &mut Voice { now, me: self.me, key, config, replicas };
+            act(queue, voice, &mut self.serials, &mut self.inflation);
         }
     }
 

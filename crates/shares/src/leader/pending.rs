@@ -9,6 +9,7 @@ use shoal_kafka_codec::ErrorCode;
 use shoal_metadata::{Caller, Image, Operation, ResourceKind, Topic};
 use shoal_partitions::{Arrival, Claim, ConnectionId, Reader, ReplicaHandle, code_of};
 
+use super::inflation::Inflater;
 use super::queue::{Awaited, LOCK_BYTES, QUEUE_BYTES, Queue, QueueKey};
 use super::taking::{Budget, Supply, Taking};
 use super::window::SessionId;
@@ -168,7 +169,7 @@ impl Dispatcher {
     }
 
     /// `None` if there is no room for one.
-    fn queue_for(
+    pub(super) fn queue_for(
         &mut self,
         now: Moment,
         replicas: &ReplicaHandle,
@@ -208,7 +209,7 @@ impl Dispatcher {
                 continue;
             };
             let (serial, spare) = (queue.serial, self.room.room(queue.charged.0) / LOCK_BYTES);
-            let Some(tenure) = queue.tenure() else { continue };
+            let Some((tenure, pace)) = queue.tenure_with_pace() else { continue };
             let mut taking = Taking {
                 id: partition,
                 session: pending.session,
@@ -218,6 +219,7 @@ impl Dispatcher {
                 window: &mut tenure.window,
                 record_bytes: &mut tenure.record_bytes,
                 budget: &mut budget,
+                inflater: Inflater { now: now.at, all: &mut self.inflation, own: pace },
                 delivery: Delivery::default(),
             };
             let (supply, delivery) = (taking.take(now, replicas), taking.delivery);

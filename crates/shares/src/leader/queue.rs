@@ -1,19 +1,19 @@
 //! One group's work in one partition that we lead, and all that it says to the group's coordinator.
 
 use std::collections::{BTreeSet, VecDeque};
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use shoal_base::{
-    Account, BrokerId, LeaderEpoch, Moment, Now, Offset, PartitionId, Threshold, earliest, mark, threshold,
+    Account, BrokerId, LeaderEpoch, Moment, Now, PartitionId, Threshold, earliest, mark, threshold,
 };
 use shoal_coordinator::home_of;
 use shoal_metadata::{GroupConfig, Topic};
 use shoal_partitions::{Arrival, ReplicaHandle};
 
-use super::letters::{self, Letters};
-use super::opening::{Check, Opening, find_start};
+use super::inflation::{Inflater, Inflation, Pace};
+use super::mail::Mail;
+use super::opening::{Opening, find_start, fit_to_log};
 use super::taking::Supply;
 use super::window::Window;
 use super::{Named, RequestId};
@@ -28,9 +28,6 @@ const MOST_SAVES_UNDER_WAY: u32 = 4;
 const CHECK_EVERY: Duration = Duration::from_secs(10);
 const IDLE_FOR: Threshold<Duration> =
     threshold!("shares: time that an unused queue is kept", Duration::from_secs(60), Duration::from_secs(1));
-/// An append ends within this.
-const LETTERS_TAKE: Duration = Duration::from_secs(5);
-const WARN_EVERY: Duration = Duration::from_secs(60);
 pub const QUEUE_BYTES: usize = 2048;
 /// Each unsettled record may come to be a run by itself.
 pub const LOCK_BYTES: usize = 64;
@@ -55,6 +52,7 @@ pub struct Queue {
     pub hungry: BTreeSet<RequestId>,
     pub supply: Supply,
     pub used_at: Moment,
+    pub pace: Pace,
     /// While a question is unanswered: when it is repeated, and where it went.
     asked: Option<(Moment, Option<BrokerId>)>,
     repeats: u32,
@@ -79,11 +77,7 @@ pub struct Tenure {
     /// By version.
     pub awaited: VecDeque<Awaited>,
     pub record_bytes: usize,
-    /// The letters that were last sent, by their serial.
-    letters: (u64, Vec<Range<Offset>>),
-    /// No letters are sent before this, unless those are answered.
-    letters_due: Option<Moment>,
-    warned_at: Option<Moment>,
+    mail: Mail,
 }
 
 /// A part of a request that waits until a version is saved.
@@ -105,6 +99,7 @@ impl Queue {
             hungry: BTreeSet::new(),
             supply: Supply::Perhaps,
             used_at: now,
+            pace: Pace::RESTED,
             asked: None,
             repeats: 0,
             alarm: None,
@@ -114,6 +109,10 @@ impl Queue {
 
     pub fn tenure(&mut self) -> Option<&mut Tenure> {
         if let Stage::Open(tenure) = &mut self.stage { Some(tenure) } else { None }
+    }
+
+    pub fn tenure_with_pace(&mut self) -> Option<(&mut Tenure, &mut Pace)> {
+        if let Stage::Open(tenure) = &mut self.stage { Some((tenure, &mut self.pace)) } else { None }
     }
 
     pub fn bytes(&self) -> usize {
@@ -141,7 +140,7 @@ impl Queue {
             (Stage::Opening(it @ Opening::Asking(_)), ToLeader::Opened { serial, tenure, progress })
                 if serial == self.serial =>
             {
-                *it = Opening::Checking { tenure, check: Check::of(progress) };
+                *it = Opening::Checking { tenure, progress };
             }
             (Stage::Open(it), ToLeader::Saved { tenure, version })
                 if tenure == it.id && it.saved < version =>
@@ -154,9 +153,16 @@ impl Queue {
                 }
             }
             (Stage::Open(it), ToLeader::Fenced { tenure }) => return tenure != it.id,
-            (Stage::Open(it), ToLeader::LettersWritten { serial }) if serial == it.letters.0 => {
-                it.letters.1.drain(..).for_each(|offsets| it.window.bury(offsets));
-                (it.letters_due, self.supply) = (None, Supply::Perhaps);
+            (Stage::Open(it), ToLeader::LettersWritten { serial }) => {
+                it.mail.handle_receipt(serial, &mut it.window);
+                self.supply = Supply::Perhaps;
+                return true;
+            }
+            // If we know of no such letters, our tenure may have ended.
+            (Stage::Open(it), ToLeader::LettersOwed) => {
+                if it.window.dead(u64::MAX).next().is_none() {
+                    it.window.touch();
+                }
                 return true;
             }
             _ => return true,
@@ -166,31 +172,36 @@ impl Queue {
     }
 
     /// Does what may bring records to hand out.
-    pub fn advance(&mut self, voice: &mut Voice) {
+    pub fn advance(&mut self, voice: &mut Voice, serials: &mut u64, inflation: &mut Inflation) {
         let (now, id) = (voice.now, voice.key.0);
+        if self.pace.resumes_at.take_if(|at| *at <= now.at).is_some() {
+            self.supply = Supply::Perhaps;
+        }
+        let inflater = &mut Inflater { now: now.at, all: inflation, own: &mut self.pace };
+        if let Stage::Opening(Opening::Checking { tenure, progress }) = &mut self.stage
+            && fit_to_log(progress, voice.replicas, id).is_some()
+        {
+            let window = Window::of(std::mem::take(progress));
+            self.stage = Stage::Open(Tenure::new(now.at, *tenure, window).into());
+            self.supply = Supply::Perhaps;
+        }
         match &mut self.stage {
-            Stage::Opening(Opening::Asking(_)) => {}
+            Stage::Opening(Opening::Asking(_) | Opening::Checking { .. }) => {}
             Stage::Opening(Opening::FindingStart { is_added, began }) => {
                 let begin = || (voice.replicas.note_arrival(), voice.replicas.timekeeper().time(now).unix_ms);
                 let (arrival, unix_ms) = *began.get_or_insert_with(begin);
                 if voice.replicas.read_index_for(arrival).is_none() {
                     voice.replicas.ask_for_read_index(arrival);
                 } else if let start @ Some(_) =
-                    find_start(now, voice.replicas, id, voice.config, *is_added, unix_ms)
+                    find_start(now, voice.replicas, id, voice.config, *is_added, (arrival, unix_ms), inflater)
                 {
                     self.stage = Stage::Opening(Opening::Asking(start));
-                }
-            }
-            Stage::Opening(Opening::Checking { tenure, check }) => {
-                if check.resume(voice.replicas, id, self.epoch).is_some() {
-                    let window = Window::of(std::mem::take(&mut check.progress));
-                    self.stage = Stage::Open(Tenure::new(now.at, *tenure, window).into());
-                    self.supply = Supply::Perhaps;
                 }
             }
             Stage::Open(tenure) => {
                 let version = tenure.window.version();
                 tenure.window.end_lapsed_locks(now.at, voice.config);
+                tenure.mail.advance(voice, &mut tenure.window, tenure.saved, serials, inflater);
                 if version < tenure.window.version() {
                     self.supply = Supply::Perhaps;
                 }
@@ -199,12 +210,7 @@ impl Queue {
     }
 
     /// Sends what is due.
-    pub fn speak(&mut self, voice: &mut Voice, serials: &mut u64) {
-        if let Stage::Open(tenure) = &mut self.stage
-            && tenure.write_letters(voice, serials)
-        {
-            self.supply = Supply::Perhaps;
-        }
+    pub fn speak(&mut self, voice: &mut Voice) {
         let (now, (partition, group)) = (voice.now, voice.key);
         let has_news = match &self.stage {
             Stage::Opening(opening) => self.asked.is_none() && matches!(opening, Opening::Asking(_)),
@@ -241,14 +247,16 @@ impl Queue {
         self.asked = Some((now.at + ASK_AGAIN * (1 << self.repeats.min(3)), coordinator));
         let Some(post) = coordinator.map(|to| Post::direct(voice.me, to)) else { return };
         let message = Message::ToCoordinator { group: group.to_string(), partition: *partition, question };
-        post.send(now, voice.replicas, &message);
         if is_late && self.repeats > 1 {
-            voice.replicas.send_transaction_around(now, post.to, post.wrap(&message));
+            post.send_both_ways(now, voice.replicas, &message);
+        } else {
+            post.send(now, voice.replicas, &message);
         }
     }
 
-    pub fn awaits_coordinator(&self) -> bool {
-        self.asked.is_some()
+    /// Whether it waits for its coordinator, or for the topic of its dead letters.
+    pub fn awaits_others(&self) -> bool {
+        self.asked.is_some() || matches!(&self.stage, Stage::Open(it) if it.mail.is_waiting())
     }
 
     /// Whether it has long been unused, and nothing would be lost with it.
@@ -265,13 +273,13 @@ impl Queue {
     pub fn deadline(&self, now: Moment) -> Option<Moment> {
         let idle = Some(self.used_at + IDLE_FOR.get()).filter(|&at| now < at);
         let (locks, letters, can_serve) = match &self.stage {
-            Stage::Open(it) => (it.window.deadline(), it.letters_due, self.supply == Supply::Perhaps),
+            Stage::Open(it) => (it.window.deadline(), it.mail.deadline(), self.supply == Supply::Perhaps),
             // No notice tells of a read index.
             Stage::Opening(Opening::FindingStart { .. }) => return Some(now + LOOK_AGAIN),
             Stage::Opening(_) => (None, None, false),
         };
         let serving = (can_serve && !self.hungry.is_empty()).then_some(now);
-        earliest([idle, locks, letters, serving, self.asked.map(|(again, _)| again)])
+        earliest([idle, locks, letters, serving, self.pace.resumes_at, self.asked.map(|(again, _)| again)])
     }
 }
 
@@ -286,51 +294,7 @@ impl Tenure {
             checked_at: now,
             awaited: VecDeque::new(),
             record_bytes: 128,
-            letters: (0, Vec::new()),
-            letters_due: None,
-            warned_at: None,
+            mail: Mail::default(),
         }
-    }
-
-    /// Returns whether that has settled any record.
-    fn write_letters(&mut self, voice: &mut Voice, serials: &mut u64) -> bool {
-        let (now, (id, group)) = (voice.now, voice.key);
-        self.letters_due.take_if(|due| *due <= now.at);
-        if self.letters_due.is_some() {
-            return false;
-        }
-        let dead = Vec::from_iter(self.window.dead(self.saved));
-        let Some((first, ..)) = dead.first() else { return false };
-        let Some(name) = &voice.config.dead_letter_topic else {
-            self.letters.1.clear();
-            dead.into_iter().for_each(|(offsets, ..)| self.window.bury(offsets));
-            return true;
-        };
-        if let Err(flaw) = letters::check_topic(voice.replicas.image().topic_named(name)) {
-            if self.warned_at.is_none_or(|at| at + WARN_EVERY <= now.at) {
-                tracing::warn!("the dead letters of share group {group:?} wait, since topic {name} {flaw}");
-                self.warned_at = Some(now.at);
-            }
-            self.letters_due = Some(now.at + LETTERS_TAKE);
-            return false;
-        }
-        let Some(copied) = letters::read_copied(voice.replicas, *id, first.start, voice.config) else {
-            return false;
-        };
-        self.letters_due = Some(now.at + LETTERS_TAKE);
-        let image = voice.replicas.image();
-        let topic = image.topic_named(name).expect("it was just checked");
-        let target = PartitionId { topic: topic.id, index: id.index % topic.partitions.len() as u32 };
-        if let Some((leader, _)) = voice.replicas.leader_of(target)
-            && let Some(letters) = Letters::new(now, image, group, *id, topic)
-        {
-            let (batch, covered) = letters.write(&dead, &copied);
-            *serials += 1;
-            self.letters = (*serials, covered);
-            let (group, batch) = (group.to_string(), batch.to_vec());
-            let message = Message::DeadLetters { group, partition: *id, serial: *serials, target, batch };
-            Post::direct(voice.me, leader).send(now, voice.replicas, &message);
-        }
-        false
     }
 }

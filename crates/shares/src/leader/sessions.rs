@@ -13,6 +13,8 @@ use super::{Named, Request, RequestId, Room, SessionStep};
 const SESSION_BYTES: usize = 4096;
 /// With its part in a fetch that waits.
 const PARTITION_BYTES: usize = 128;
+/// Each fetch walks them all, and answers each that does not exist.
+const MOST_PARTITIONS: usize = 50_000;
 
 /// A member's id is no secret, so each user has sessions of its own. `None` is one whom no ACL binds.
 type Name = (String, Option<String>);
@@ -65,7 +67,10 @@ impl Sessions {
         let found = self.find(request);
         let id = match (request.step, found) {
             (SessionStep::Open, None) => {
-                if room.room(request.account) < SESSION_BYTES + PARTITION_BYTES * request.added.len() {
+                let added = request.added.len();
+                if added > MOST_PARTITIONS
+                    || room.room(request.account) < SESSION_BYTES + PARTITION_BYTES * added
+                {
                     return Err(ErrorCode::ShareSessionLimitReached);
                 }
                 self.open(request, room)
@@ -78,7 +83,9 @@ impl Sessions {
         let session = self.all.get_mut(&id).expect("it was just found");
         let before = session.bytes();
         let added = request.added.iter().filter(|it| !session.partitions.contains(it)).count();
-        if found.is_some() && room.room(session.account) < PARTITION_BYTES * added {
+        let fits = session.partitions.len() + added <= MOST_PARTITIONS
+            && PARTITION_BYTES * added <= room.room(session.account);
+        if found.is_some() && !fits {
             return Err(ErrorCode::ShareSessionLimitReached);
         }
         session.next_epoch = session.next_epoch.checked_add(1).unwrap_or(1);

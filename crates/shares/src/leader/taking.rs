@@ -9,6 +9,7 @@ use shoal_metadata::GroupConfig;
 use shoal_partitions::{Extent, FetchPosition, Pick, Read, Reader, ReplicaHandle, Serving, code_of};
 use shoal_records::Records;
 
+use super::inflation::Inflater;
 use super::window::{Offer, SessionId, Window, length};
 use super::{Delivery, Fetch, isolation};
 
@@ -70,6 +71,7 @@ pub struct Taking<'a> {
     /// Of a record, lately. It keeps a read near what is wanted.
     pub record_bytes: &'a mut usize,
     pub budget: &'a mut Budget,
+    pub inflater: Inflater<'a>,
     pub delivery: Delivery,
 }
 
@@ -109,7 +111,15 @@ impl Taking<'_> {
                 self.window.pass(at..readable.min(offered.end));
             }
             for batch in span.into_batches() {
-                if !self.take_from(&batch, &mut at) {
+                if self.budget.is_spent() {
+                    break;
+                }
+                let stretches = match at < batch.header().end_offset() {
+                    true => stretches_of_records(&batch, &mut self.inflater),
+                    false => Poll::Ready(Vec::new()),
+                };
+                let Poll::Ready(stretches) = stretches else { return Ok(Supply::Stalled) };
+                if !self.take_from(&batch, &stretches, &mut at) {
                     break;
                 }
             }
@@ -126,9 +136,8 @@ impl Taking<'_> {
     }
 
     /// No record from `at` on lies before the batch. Returns whether all that it has on offer was taken.
-    fn take_from(&mut self, batch: &Batch, at: &mut Offset) -> bool {
+    fn take_from(&mut self, batch: &Batch, stretches: &[Range<Offset>], at: &mut Offset) -> bool {
         let header = batch.header();
-        let stretches = if *at < header.end_offset() { stretches_of_records(batch) } else { Vec::new() };
         loop {
             let offer = self.window.offer(*at, self.config);
             *at = offer.offsets.start;
@@ -197,10 +206,10 @@ impl Taking<'_> {
 }
 
 /// Only these are locked. Librdkafka acknowledges nothing of a response whose locked offsets compaction has all removed.
-fn stretches_of_records(batch: &Batch) -> Vec<Range<Offset>> {
+fn stretches_of_records(batch: &Batch, inflater: &mut Inflater) -> Poll<Vec<Range<Offset>>> {
     let (header, whole) = (batch.header(), batch.header().base_offset()..batch.header().end_offset());
-    let search = || {
-        let (mut records, mut stretches) = (Records::of_stored(batch).ok()?, Vec::<Range<Offset>>::new());
+    let search = |records: &mut Records| {
+        let mut stretches = Vec::<Range<Offset>>::new();
         while let Some(record) = records.next_record().ok()? {
             match stretches.last_mut().filter(|last| last.end == record.offset) {
                 Some(last) => last.end += 1,
@@ -210,10 +219,8 @@ fn stretches_of_records(batch: &Batch) -> Vec<Range<Offset>> {
         Some(stretches)
     };
     match header.record_count() {
-        _ if header.is_control() => Vec::new(),
-        0 => Vec::new(),
-        count => {
-            (count as u64 != length(&whole)).then(search).flatten().unwrap_or_else(|| Vec::from([whole]))
-        }
+        count if count == 0 || header.is_control() => Poll::Ready(Vec::new()),
+        count if count as u64 == length(&whole) => Poll::Ready(Vec::from([whole])),
+        _ => inflater.read(batch, search).map(|found| found.flatten().unwrap_or_else(|| Vec::from([whole]))),
     }
 }

@@ -222,8 +222,8 @@ impl Window {
             let version = self.version + 1;
             self.change(offsets.clone(), |run| match verdict {
                 Verdict::Gap | Verdict::Accept => None,
-                Verdict::Release => run.after_delivery(config, version),
-                Verdict::Reject => run.dead(Death::Rejected, config, version),
+                Verdict::Release => Some(run.after_delivery(config, version)),
+                Verdict::Reject => Some(run.dead(Death::Rejected, version)),
                 Verdict::Renew => Some(Run { state: State::Locked(session, now + config.lock), ..run }),
             });
             if *verdict == Verdict::Renew {
@@ -253,7 +253,20 @@ impl Window {
         })
     }
 
-    /// For dead records whose letters are written.
+    /// Puts back on offer what was given up after the one version and up to the other, by a limit that had been raised.
+    pub fn reprieve(&mut self, after: u64, until: u64, config: &GroupConfig) {
+        let is_early = |run: &Run| {
+            matches!(run.state, State::Dead(Death::TooManyDeliveries, since) if after < since && since <= until)
+                && run.deliveries < config.most_deliveries
+        };
+        for offsets in
+            Vec::from_iter(self.runs.iter().filter(|it| is_early(it.1)).map(|(&at, it)| at..it.end))
+        {
+            self.change(offsets, |run| Some(Run { state: State::Available, is_last: false, ..run }));
+        }
+    }
+
+    /// For dead records whose letters are written, or that are known to get none.
     pub fn bury(&mut self, offsets: Range<Offset>) {
         self.change(offsets, |run| {
             assert!(matches!(run.state, State::Dead(..)), "only the dead are buried");
@@ -273,7 +286,7 @@ impl Window {
         self.alarm = alarm;
         for offsets in &ended {
             let version = self.version + 1;
-            self.change(offsets.clone(), |run| run.after_delivery(config, version));
+            self.change(offsets.clone(), |run| Some(run.after_delivery(config, version)));
         }
         ended.len()
     }
@@ -306,18 +319,18 @@ impl Window {
 }
 
 impl Run {
-    fn after_delivery(self, config: &GroupConfig, version: u64) -> Option<Self> {
+    fn after_delivery(self, config: &GroupConfig, version: u64) -> Self {
         // The limit may have changed since the delivery began.
         if self.is_last && self.deliveries + 1 >= config.most_deliveries {
             mark!("shares: a record is given up after too many deliveries");
-            return self.dead(Death::TooManyDeliveries, config, version);
+            return self.dead(Death::TooManyDeliveries, version);
         }
-        Some(Self { state: State::Available, deliveries: self.deliveries + 1, is_last: false, ..self })
+        Self { state: State::Available, deliveries: self.deliveries + 1, is_last: false, ..self }
     }
 
-    fn dead(self, death: Death, config: &GroupConfig, version: u64) -> Option<Self> {
-        let dead = Self { state: State::Dead(death, version), deliveries: self.deliveries + 1, ..self };
-        config.dead_letter_topic.as_ref().map(|_| dead)
+    /// Whether it gets a letter is not decided here, since the configs that this broker knows may be old.
+    fn dead(self, death: Death, version: u64) -> Self {
+        Self { state: State::Dead(death, version), deliveries: self.deliveries + 1, ..self }
     }
 }
 
@@ -389,6 +402,7 @@ mod tests {
                     let ended = plain.iter_mut().filter(|it| it.lock.is_some_and(|it| Some(it.0) == closed || it.1 <= now));
                     ended.for_each(|it| it.end_delivery(config));
                 }
+                Vec::from_iter(window.dead(u64::MAX)).into_iter().for_each(|it| window.bury(it.0));
                 let progress = window.progress(LeaderEpoch(0));
                 for (offset, it) in (0..).zip(&plain).take(window.end as usize + 1) {
                     let unsettled = progress.unsettled.iter().find(|it| it.offsets.contains(&offset));

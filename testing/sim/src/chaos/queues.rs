@@ -11,20 +11,26 @@ use shoal_records::Records;
 
 use super::settings::keeping_all;
 use crate::check::{Job, TIME_TO_REPAIR};
-use crate::promise::broken;
 use crate::{Dice, NewTopic, ShareGroup, Sim, Task, TopicPartition, ms, secs};
 
 const DEAD_LETTERS: &str = "dlq.jobs";
 
 pub struct Queues {
     sim: Sim,
-    /// With whether each has dead letters.
-    groups: Vec<(Rc<ShareGroup>, bool)>,
+    groups: Vec<Team>,
     producers: Vec<Task>,
     is_producing: Rc<Cell<bool>>,
     /// Each configures a group, once the cluster's version allows, and ends with its members.
     managers: Vec<Task>,
     is_working: Rc<Cell<bool>>,
+}
+
+#[derive(Clone)]
+struct Team {
+    group: Rc<ShareGroup>,
+    has_letters: bool,
+    /// The members of some groups all leave during the storm, and return only once their dead letters are written.
+    is_present: Rc<Cell<bool>>,
 }
 
 impl Queues {
@@ -67,11 +73,15 @@ impl Queues {
                 reads_committed,
                 mischief: Cell::new(dice.pick(&[0.02, 0.1, 0.3])),
             };
-            (Rc::new(group), dice.chance(0.6))
+            Team {
+                group: Rc::new(group),
+                has_letters: dice.chance(0.6),
+                is_present: Rc::new(Cell::new(true)),
+            }
         }));
-        let managers = Vec::from_iter(groups.iter().cloned().map(|(group, has_letters)| {
+        let managers = Vec::from_iter(groups.iter().cloned().map(|team| {
             let is_working = is_working.clone();
-            sim.spawn(async move |sim| manage(&sim, &mut sim.dice(), group, has_letters, is_working).await)
+            sim.spawn(async move |sim| manage(&sim, &mut sim.dice(), team, is_working).await)
         }));
         Self { sim: sim.clone(), groups, producers, is_producing, managers, is_working }
     }
@@ -80,7 +90,7 @@ impl Queues {
     pub async fn finish(self) {
         let sim = &self.sim;
         self.is_producing.set(false);
-        self.groups.iter().for_each(|(group, _)| group.mischief.set(0.0));
+        self.groups.iter().for_each(|it| it.group.mischief.set(0.0));
         sim.expect(TIME_TO_REPAIR, "all jobs are written", || {
             self.producers.iter().all(|it| !sim.is_running(it))
         })
@@ -88,7 +98,16 @@ impl Queues {
         if sim.image().version < Version::V12 {
             return self.managers.into_iter().for_each(|task| sim.cancel(task));
         }
-        for (group, has_letters) in &self.groups {
+        for Team { group, has_letters, is_present } in &self.groups {
+            if *has_letters && !is_present.get() && sim.image().version >= Version::V13 {
+                sim.within(
+                    TIME_TO_REPAIR,
+                    "dead letters are written without members",
+                    await_letters(sim, group),
+                )
+                .await;
+            }
+            is_present.set(true);
             sim.within(
                 2 * TIME_TO_REPAIR,
                 "a share group settles every record",
@@ -97,6 +116,7 @@ impl Queues {
             .await;
         }
         self.is_working.set(false);
+        self.groups.iter().for_each(|it| it.is_present.set(false));
         sim.expect(TIME_TO_REPAIR, "the members leave", || {
             self.managers.iter().all(|it| !sim.is_running(it))
         })
@@ -125,8 +145,7 @@ async fn create(
 async fn manage(
     sim: &Sim,
     dice: &mut Dice,
-    group: Rc<ShareGroup>,
-    has_letters: bool,
+    Team { group, has_letters, is_present }: Team,
     is_working: Rc<Cell<bool>>,
 ) {
     while sim.image().version < Version::V12 {
@@ -148,20 +167,43 @@ async fn manage(
     ];
     sim.configure_group(&group.name, &configs).await;
     let members = Vec::from_iter((0..dice.between(1, 5)).map(|number| {
-        let (group, is_working) = (group.clone(), is_working.clone());
+        let (group, is_working, is_present) = (group.clone(), is_working.clone(), is_present.clone());
         sim.spawn(async move |sim| {
             for life in (0..).take_while(|_| is_working.get()) {
-                sim.work(&group, &format!("worker{number}.{life}"), &is_working).await;
+                if is_present.get() {
+                    sim.work(&group, &format!("worker{number}.{life}"), &is_present).await;
+                }
                 sim.sleep(ms(100)).await;
             }
         })
     }));
+    let mut leaves_at = dice.chance(0.3).then(|| sim.now() + dice.span(secs(1), secs(15)));
     // Until then its dead letters wait.
     sim.sleep(dice.up_to(secs(2))).await;
     sim.configure_topic(DEAD_LETTERS, &[("errors.deadletterqueue.group.enable", "true".into())]).await;
     while members.iter().any(|it| sim.is_running(it)) {
+        // Nobody misbehaves once the storm is over.
+        if leaves_at.take_if(|at| *at <= sim.now() && group.mischief.get() > 0.0).is_some() {
+            is_present.set(false);
+        }
         sim.sleep(ms(200)).await;
     }
+}
+
+async fn await_letters(sim: &Sim, group: &ShareGroup) {
+    let (topic, mut owed) = (topic_of_letters(), sim.world().checks.queues.rejected(&group.name));
+    let is_excused = |partition| sim.world().checks.excuses.may_have_lost(partition);
+    owed.retain(|it| !sim.world().checks.excuses.may_have_lost(&it.partition));
+    while !owed.is_empty() && !is_excused(&topic) {
+        let written = sim.dead_letters(&topic).await;
+        owed.retain(|job| !written.contains_key(job));
+        sim.sleep(ms(300)).await;
+    }
+    sim.world().tally.add("shares: groups whose letters were awaited without members", 1);
+}
+
+fn topic_of_letters() -> TopicPartition {
+    TopicPartition { topic: DEAD_LETTERS.into(), index: 0 }
 }
 
 async fn audit(sim: &Sim, group: &ShareGroup, has_letters: bool) {
@@ -173,8 +215,8 @@ async fn audit(sim: &Sim, group: &ShareGroup, has_letters: bool) {
         tracing::debug!("{} is at {offsets:?}", group.name);
         sim.sleep(ms(300)).await;
     }
-    let topic = TopicPartition { topic: DEAD_LETTERS.into(), index: 0 };
-    let letters = BTreeSet::from_iter(sim.scan(&topic).await.iter().flat_map(jobs_of_letters));
+    let topic = topic_of_letters();
+    let letters = BTreeSet::from_iter(sim.dead_letters(&topic).await.into_keys());
     for partition in &group.partitions {
         let (batches, start) = (sim.scan(partition).await, sim.committed_reader(partition).start().await);
         let world = &mut *sim.world();
@@ -202,21 +244,4 @@ fn lasting(batches: &[Batch], is_compacted: bool) -> impl Iterator<Item = Offset
         }
     }
     if is_compacted { last_values.into_values().flatten().collect() } else { all }.into_iter()
-}
-
-fn jobs_of_letters(batch: &Batch) -> Vec<Job> {
-    let (mut records, mut jobs) = (Records::of(batch).expect("a broker has made it"), Vec::new());
-    while let Some(record) = records.next_record().expect("a broker has made it") {
-        let header = |name: &str| match record
-            .headers()
-            .find(|it| it.0 == format!("__dlq.errors.{name}").as_bytes())
-        {
-            Some((_, Some(value))) => String::from_utf8_lossy(value).into_owned(),
-            _ => broken!(Queues, "a dead letter lacks its {name}"),
-        };
-        let number = |name| header(name).parse::<i64>().expect("it is a number");
-        let partition = TopicPartition { topic: header("topic").into(), index: number("partition") as i32 };
-        jobs.push(Job { group: header("group").into(), partition, offset: number("offset") });
-    }
-    jobs
 }

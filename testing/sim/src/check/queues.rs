@@ -112,6 +112,12 @@ impl Queues {
         }
     }
 
+    /// Those whose rejection was confirmed.
+    pub fn rejected(&self, group: &str) -> Vec<Job> {
+        let rejected = self.jobs.iter().filter(|(_, it)| matches!(it.settled, Some((Verdict::Reject, ..))));
+        rejected.map(|(job, _)| job).filter(|job| *job.group == *group).cloned().collect()
+    }
+
     /// The group has no lag, and a consumer still finds this record. `letters` are all its dead letters, if it has any such topic.
     pub fn check_done(&self, job: &Job, limit: i16, letters: Option<&BTreeSet<Job>>) {
         let (blank, unseen) = (History::default(), self.unseen.get(&job.group).copied().unwrap_or(0));

@@ -36,6 +36,7 @@ pub use member::{Group, Member, Protocol};
 pub use producer::Producer;
 pub(crate) use routing::Route;
 pub(crate) use samples::GROUP as FLOODERS_GROUP;
+pub use share_admin::DeadLetter;
 pub use subscriber::Subscriber;
 pub use transactions::{CommittedReader, Flow, Habit, Position, TransactionalProducer, Work};
 pub use worker::{ShareGroup, ShareSession};

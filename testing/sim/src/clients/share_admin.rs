@@ -4,17 +4,25 @@ use std::collections::BTreeMap;
 
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::{
-    AlterShareGroupOffsetsRequest, DescribeShareGroupOffsetsRequest, FetchRequest, GroupId,
-    IncrementalAlterConfigsRequest,
+    AlterShareGroupOffsetsRequest, DeleteGroupsRequest, DescribeShareGroupOffsetsRequest, FetchRequest,
+    GroupId, IncrementalAlterConfigsRequest,
 };
-use shoal_base::{Batch, Offset};
+use shoal_base::{Batch, BrokerId, Offset};
+use shoal_records::Records;
 
 use super::samples::{add, of};
 use super::transactions::{Coordinator, GROUP};
 use super::{Route, text};
+use crate::check::Job;
+use crate::promise::broken;
 use crate::{Sim, TopicPartition, secs};
 
 const GROUP_RESOURCE: i8 = 32;
+
+pub struct DeadLetter {
+    pub has_copy: bool,
+    pub unix_ms: i64,
+}
 
 impl Sim {
     pub async fn configure_group(&self, group: &str, configs: &[(&str, String)]) {
@@ -48,18 +56,44 @@ impl Sim {
         told
     }
 
+    pub fn share_reset(
+        group: &str,
+        partition: &TopicPartition,
+        start: Offset,
+    ) -> AlterShareGroupOffsetsRequest {
+        of(|it: &mut AlterShareGroupOffsetsRequest| {
+            (it.group_id, add(&mut it.topics).topic_name) = (GroupId(text(group)), partition.topic_name());
+            let asked = add(&mut it.topics[0].partitions);
+            (asked.partition_index, asked.start_offset) = (partition.index, start);
+        })
+    }
+
     pub async fn reset_share_group(
         &self,
         group: &str,
         partition: &TopicPartition,
         start: Offset,
     ) -> Result<(), ResponseError> {
-        let request = of(|it: &mut AlterShareGroupOffsetsRequest| {
-            (it.group_id, add(&mut it.topics).topic_name) = (GroupId(text(group)), partition.topic_name());
-            let asked = add(&mut it.topics[0].partitions);
-            (asked.partition_index, asked.start_offset) = (partition.index, start);
-        });
+        let request = Self::share_reset(group, partition, start);
         Coordinator::new(self, GROUP, group).call(&request, 0, |it| it.error_code).await.map(drop)
+    }
+
+    /// The one partition of a topic that takes dead letters.
+    pub async fn create_topic_for_letters(&self, name: &str, replicas: &[BrokerId]) -> TopicPartition {
+        let partition = self.create_partition(name, replicas).await;
+        self.world().checks.ledger.close(name);
+        self.configure_topic(name, &[("errors.deadletterqueue.group.enable", "true".into())]).await;
+        partition
+    }
+
+    /// The last for each record.
+    pub async fn dead_letters(&self, partition: &TopicPartition) -> BTreeMap<Job, DeadLetter> {
+        self.scan(partition).await.iter().flat_map(letters_in).collect()
+    }
+
+    pub async fn delete_share_group(&self, group: &str) -> Result<(), ResponseError> {
+        let request = DeleteGroupsRequest::default().with_groups_names(vec![GroupId(text(group))]);
+        Coordinator::new(self, GROUP, group).call(&request, 2, |it| it.results[0].error_code).await.map(drop)
     }
 
     /// All that a plain consumer finds with `read_committed`, as far as the partition is stable.
@@ -91,4 +125,22 @@ impl Sim {
             }
         }
     }
+}
+
+fn letters_in(batch: &Batch) -> Vec<(Job, DeadLetter)> {
+    let (mut records, mut letters) = (Records::of(batch).expect("a broker has made it"), Vec::new());
+    while let Some(record) = records.next_record().expect("a broker has made it") {
+        let header = |name: &str| match record
+            .headers()
+            .find(|it| it.0 == format!("__dlq.errors.{name}").as_bytes())
+        {
+            Some((_, Some(value))) => String::from_utf8_lossy(value).into_owned(),
+            _ => broken!(Queues, "a dead letter lacks its {name}"),
+        };
+        let number = |name| header(name).parse::<i64>().expect("it is a number");
+        let partition = TopicPartition { topic: header("topic").into(), index: number("partition") as i32 };
+        let job = Job { group: header("group").into(), partition, offset: number("offset") };
+        letters.push((job, DeadLetter { has_copy: record.value.is_some(), unix_ms: record.timestamp }));
+    }
+    letters
 }

@@ -1,7 +1,8 @@
 //! A member of a share group. As Java's, it has a session with each leader, and learns its partitions from heartbeats.
 //!
 //! It is as ill-behaved as real ones are: it is slower than its locks, forgets records, gives requests up, believes in old leaders,
-//! acknowledges in one session what it got in another, and dies without a word.
+//! and acknowledges in one session what it got in another. It ends in each way that they do: it closes its session as Java and
+//! librdkafka do, it releases what it has fetched ahead as franz-go does, or it dies without a word.
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
@@ -196,9 +197,17 @@ impl ShareSession {
             self.judge(
                 |_| if is_moody && dice.chance(0.5) { dice.pick(&moods) } else { Some(Verdict::Accept) },
             );
+            // As an application does on an error.
+            if group.misbehaves(dice) && dice.chance(0.3) {
+                self.judge(|_| Some(Verdict::Release));
+            }
             if group.misbehaves(dice) && dice.chance(0.2) {
                 self.hang_up();
             }
+        }
+        if self.epoch > 0 && group.misbehaves(dice) {
+            _ = self.fetch_named(self.partitions.clone()).await;
+            self.judge(|_| Some(Verdict::Release));
         }
         if self.epoch > 0 && !group.misbehaves(dice) {
             _ = self.acknowledge(true).await;
@@ -259,6 +268,9 @@ impl ShareSession {
         let confirmed =
             self.conclude(asked, code, parts.iter().map(|(named, it)| (*named, it.acknowledge_error_code)));
         let records = Vec::from_iter(parts.iter().flat_map(|(named, part)| self.take(asked, *named, part)));
+        if records.len() > 1 && records.iter().any(|it| it.1 >= self.group.most_deliveries) {
+            broken!(Queues, "a last delivery does not go alone: {records:?}");
+        }
         if self.is_exact && records.len() > self.max_records as usize {
             broken!(Queues, "{} records came, where {} was the limit", records.len(), self.max_records);
         }

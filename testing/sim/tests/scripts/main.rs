@@ -13,6 +13,7 @@ mod cast;
 mod cleanup;
 mod cuts;
 mod damage;
+mod dead_letters;
 mod deletion;
 mod early_commits;
 mod excuses;

@@ -1,21 +1,26 @@
 //! Share groups: see `journal/share-groups.md`.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::rc::Rc;
 
+use kafka_protocol::messages::{
+    ApiVersionsRequest, DeleteGroupsRequest, DeleteShareGroupOffsetsRequest, GroupId,
+    delete_share_group_offsets_request::DeleteShareGroupOffsetsRequestTopic,
+};
 use shoal_base::marks::times_reached;
 use shoal_base::{BrokerId, Offset};
 use shoal_sim::{
-    Bookmark, Drive, Producer, ShareGroup, ShareSession, Sim, TopicPartition, Verdict, ms, secs,
+    Bookmark, Connection, Drive, Producer, ShareGroup, ShareSession, Sim, TopicPartition, Verdict, ms, secs,
 };
 
 use crate::cast::*;
 
-struct Queue {
-    group: Rc<ShareGroup>,
-    partition: TopicPartition,
-    producer: Producer,
-    coordinator: BrokerId,
+pub struct Queue {
+    pub group: Rc<ShareGroup>,
+    pub partition: TopicPartition,
+    pub producer: Producer,
+    pub coordinator: BrokerId,
 }
 
 /// Ten records, and a group with a member that has yet to fetch. Its coordinator is none of A, B and C.
@@ -47,14 +52,14 @@ async fn begin_at_the_earliest(sim: &Sim, group: &ShareGroup) {
     sim.configure_group(&group.name, &[("share.auto.offset.reset", "earliest".into())]).await;
 }
 
-async fn queue(sim: &Sim, replicas: &[BrokerId]) -> Queue {
+pub async fn queue(sim: &Sim, replicas: &[BrokerId]) -> Queue {
     let queue = unconfigured(sim, replicas).await;
     begin_at_the_earliest(sim, &queue.group).await;
     queue
 }
 
 /// They may take several fetches, each with a delivery's number.
-async fn receive(sim: &Sim, session: &mut ShareSession, due: &[(Offset, i16)]) {
+pub async fn receive(sim: &Sim, session: &mut ShareSession, due: &[(Offset, i16)]) {
     let mut records = Vec::new();
     let fetching = async {
         while records.len() < due.len() {
@@ -69,11 +74,11 @@ async fn receive(sim: &Sim, session: &mut ShareSession, due: &[(Offset, i16)]) {
     assert_eq!(records, due);
 }
 
-fn deliveries(offsets: Range<Offset>, number: i16) -> Vec<(Offset, i16)> {
+pub fn deliveries(offsets: Range<Offset>, number: i16) -> Vec<(Offset, i16)> {
     offsets.map(|offset| (offset, number)).collect()
 }
 
-async fn accept_all(session: &mut ShareSession) -> bool {
+pub async fn accept_all(session: &mut ShareSession) -> bool {
     session.judge(|_| Some(Verdict::Accept));
     session.acknowledge(false).await.is_ok()
 }
@@ -202,6 +207,7 @@ fn new_records_at_the_offsets_of_lost_ones_are_not_skipped() {
             for offset in 10..10 + rewritten {
                 assert_eq!(producer.write().await, offset);
             }
+            assert_eq!(sim.share_offsets(&group.name).await[&partition], (10, rewritten));
             let mut session = sim.share_session(&group, "m", A);
             receive(sim, &mut session, &deliveries(10..10 + rewritten, 1)).await;
             assert_eq!(times_reached("shares: progress lies beyond the end of its log") > 0, rewritten < 5);
@@ -230,5 +236,181 @@ fn a_group_takes_a_thousand_members_and_a_partition_lends_no_more_locks_than_its
         // The oldest record holds up no other.
         session.judge(|offset| (offset >= 90).then_some(Verdict::Accept));
         receive(sim, &mut session, &deliveries(100..110, 1)).await;
+    });
+}
+
+/// As franz-go, a member fetches ahead, and releases all that it holds when it ends. It ends after so many jobs, or at the bad
+/// one. Returns the jobs that it has done in all its lives.
+async fn restart_until_drained(
+    sim: &Sim,
+    group: &Rc<ShareGroup>,
+    jobs_a_life: usize,
+    bad: Offset,
+) -> BTreeSet<Offset> {
+    let mut done = BTreeSet::new();
+    for life in 0.. {
+        let (mut session, mut ahead, before) =
+            (sim.share_session(group, &format!("m{life}"), A), Vec::new(), done.len());
+        ahead.extend(session.fetch().await.unwrap());
+        if ahead.is_empty() {
+            break;
+        }
+        'life: while !ahead.is_empty() {
+            let polled = std::mem::replace(&mut ahead, session.fetch().await.unwrap());
+            for (offset, _) in polled {
+                if offset == bad || done.len() == before + jobs_a_life {
+                    break 'life;
+                }
+                done.insert(offset);
+            }
+            session.judge(|it| done.contains(&it).then_some(Verdict::Accept));
+            if ahead.is_empty() {
+                ahead = session.fetch().await.unwrap();
+            }
+        }
+        session.judge(|it| Some(if done.contains(&it) { Verdict::Accept } else { Verdict::Release }));
+        session.acknowledge(true).await.unwrap();
+    }
+    done
+}
+
+#[test]
+fn no_job_is_given_up_for_a_bad_neighbour_or_for_clean_restarts() {
+    for (jobs_a_life, bad) in [(300, 10), (20, -1)] {
+        apart(async move |sim| {
+            let Queue { group, mut producer, .. } = queue(sim, &[A, B, C]).await;
+            producer.enqueue(290).await;
+            producer.flush().await;
+            let done = restart_until_drained(sim, &group, jobs_a_life, bad).await;
+            assert_eq!(Vec::from_iter((0..300).filter(|it| *it != bad && !done.contains(it))), [0; 0]);
+        });
+    }
+}
+
+#[test]
+fn a_limit_that_changes_under_a_delivery_gives_up_nothing_early() {
+    apart(async |sim| {
+        let Queue { group, .. } = queue(sim, &[A, B, C]).await;
+        let set_limit = async |it: &str| {
+            sim.configure_group(&group.name, &[("share.delivery.count.limit", it.into())]).await
+        };
+        let mut session = sim.share_session(&group, "m", A);
+        for number in [1, 2] {
+            session.judge(|_| Some(Verdict::Release));
+            session.is_exact = true;
+            receive(sim, &mut session, &deliveries(0..10, number)).await;
+        }
+        set_limit("2").await;
+        sim.sleep(ms(500)).await;
+        session.judge(|_| Some(Verdict::Release));
+        assert_eq!(session.fetch().await, Ok(vec![(0, 3)]));
+        sim.delay_metadata(A, secs(1));
+        set_limit("25").await;
+        session.judge(|_| Some(Verdict::Release));
+        session.acknowledge(false).await.unwrap();
+        sim.sleep(secs(5)).await;
+        receive(sim, &mut session, &[(0, 4)]).await;
+    });
+}
+
+/// What is sent over it arrives after its client has closed it.
+async fn given_up(sim: &Sim, at: BrokerId) -> Connection {
+    let mut connection = sim.connect(at);
+    connection.call(&ApiVersionsRequest::default(), 0, secs(2)).await.unwrap();
+    connection.give_up();
+    connection
+}
+
+#[test]
+fn a_late_reset_or_deletion_undoes_neither_a_reset_nor_work() {
+    for (late, is_work) in ["reset", "forget", "delete"].into_iter().flat_map(|it| [(it, false), (it, true)])
+    {
+        apart(async move |sim| {
+            let Queue { group, partition, coordinator, .. } = queue(sim, &[A, B, C]).await;
+            let mut connection = given_up(sim, coordinator).await;
+            if is_work {
+                let mut session = sim.share_session(&group, "m", A);
+                session.is_exact = true;
+                receive(sim, &mut session, &deliveries(0..3, 1)).await;
+                assert!(accept_all(&mut session).await);
+            }
+            sim.share_heartbeat(&group, "m", -1).await.unwrap();
+            if !is_work {
+                sim.reset_share_group(&group.name, &partition, 3).await.unwrap();
+            }
+            let (name, topic) = (GroupId(group.name.to_string().into()), partition.topic_name());
+            let topics = vec![DeleteShareGroupOffsetsRequestTopic::default().with_topic_name(topic)];
+            match late {
+                "reset" => connection.send(&Sim::share_reset(&group.name, &partition, 10), 0),
+                "delete" => connection.send(&DeleteGroupsRequest::default().with_groups_names(vec![name]), 2),
+                _ => connection.send(
+                    &DeleteShareGroupOffsetsRequest::default().with_group_id(name).with_topics(topics),
+                    0,
+                ),
+            }
+            sim.sleep(secs(3)).await;
+            assert_eq!(sim.share_offsets(&group.name).await.get(&partition), Some(&(3, 7)), "a late {late}");
+        });
+    }
+}
+
+#[test]
+fn a_late_reset_does_not_bring_back_a_deleted_group() {
+    apart(async |sim| {
+        let Queue { group, partition, coordinator, .. } = queue(sim, &[A, B, C]).await;
+        let mut connection = given_up(sim, coordinator).await;
+        sim.share_heartbeat(&group, "m", -1).await.unwrap();
+        sim.delete_share_group(&group.name).await.unwrap();
+        connection.send(&Sim::share_reset(&group.name, &partition, 10), 0);
+        sim.sleep(secs(3)).await;
+        assert!(sim.share_offsets(&group.name).await.is_empty());
+    });
+}
+
+/// A group without members, at the end of its partition.
+async fn stopped(sim: &Sim) -> Queue {
+    let queue = queue(sim, &[A, B, C]).await;
+    sim.share_heartbeat(&queue.group, "m", -1).await.unwrap();
+    sim.reset_share_group(&queue.group.name, &queue.partition, 10).await.unwrap();
+    queue
+}
+
+#[test]
+fn the_lag_counts_a_partition_that_was_added_since_the_members_left() {
+    apart(async |sim| {
+        let Queue { group, partition, .. } = stopped(sim).await;
+        sim.grow_topic("t", 2, false).await.unwrap();
+        let added = TopicPartition { index: 1, ..partition };
+        sim.producer(&added).await.write().await;
+        assert_eq!(sim.share_offsets(&group.name).await.get(&added), Some(&(0, 1)));
+    });
+}
+
+#[test]
+fn a_deposed_leader_tells_no_lag() {
+    apart(async |sim| {
+        let Queue { group, partition, mut producer, coordinator } = stopped(sim).await;
+        [A, coordinator].into_iter().for_each(|it| sim.delay_metadata(it, secs(60)));
+        sim.pause(A);
+        let leader = || sim.image_of(B).and_then(|it| leader_in(&it, &partition));
+        sim.expect(FAILOVER, "another leads", || leader().is_some_and(|it| it != A)).await;
+        sim.cut(&[A], &[B, C]);
+        sim.sleep(ms(500)).await;
+        producer.try_write_at(leader().unwrap()).await.unwrap();
+        sim.resume(A);
+        let (_, lag) = sim.share_offsets(&group.name).await[&partition];
+        assert!([-1, 1].contains(&lag), "a record waits, and the lag is {lag}");
+        sim.heal();
+    });
+}
+
+#[test]
+fn the_lag_is_known_across_a_cut_link() {
+    apart(async |sim| {
+        let Queue { group, partition, coordinator, .. } = stopped(sim).await;
+        sim.cut(&[A], &[coordinator]);
+        sim.sleep(secs(1)).await;
+        assert_eq!(sim.share_offsets(&group.name).await[&partition], (10, 0));
+        sim.heal();
     });
 }

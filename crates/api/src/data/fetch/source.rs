@@ -81,7 +81,7 @@ impl Source<'_> {
 
     pub fn offsets_for(&mut self, at: FetchPosition, isolation: Isolation) -> Option<Offsets> {
         match self {
-            Self::Logs { now, replicas, .. } => replicas.offsets_for(*now, at),
+            Self::Logs { now, replicas, .. } => replicas.peek_offsets(*now, at),
             Self::Views { views, .. } => views.examine(at, isolation).map(|extent| extent.offsets),
         }
     }
