@@ -180,6 +180,8 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [maintenance](maintenance.md): the controller's leave to stop, and a third replica by a move.
 - [security](security.md): TLS, logins and rights, kept off the data thread where they are slow.
 - [share-groups](share-groups.md): a leader keeps the locks, the group's coordinator the progress, and a tenure fences the two.
+- [last-deliveries](last-deliveries.md): records that have failed go in ever smaller company, and a last delivery in none.
+- [owed-letters](owed-letters.md): a death is saved first, judged after a read index, and remembered by the coordinator.
 - [scheduler](scheduler.md): one part without I/O decides whose request is next, and the simulator floods it.
 - [fairness](fairness.md): a flood waits in its own sockets, light producers pass it, and quotas slow the greedy.
 - [request-costs](request-costs.md): time is measured and charged to a user, and memory is counted where it is kept.
@@ -219,6 +221,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [one-rig](one-rig.md): five Python rigs on one cluster, network and codec, with their checkers apart.
 - [containers](containers.md): the Compose file and the StatefulSet, tried without a container runtime.
 - [helm-chart](helm-chart.md): the image, the guard, and a Service for each broker, tried on a real Kubernetes.
+- [safe-plans](safe-plans.md): the order and the fence by which `shoal apply` may be cut short or raced.
 - [operator-commands](operator-commands.md): moving replicas, a cluster in a file, and Kafka's properties.
 - [check-of-transactions-and-tiers](check-of-transactions-and-tiers.md): the audit with transactions, an object store and an upgrade, and what it found.
 - [check-of-the-standby-and-hang-ups](check-of-the-standby-and-hang-ups.md): an independent check of late syncs, of logins without a controller, and of hang-ups, which slow a producer that is over its quota.

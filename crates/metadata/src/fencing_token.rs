@@ -70,7 +70,7 @@ impl Caller {
             Admin::ConfigureGroup { group, .. } => lacks(AlterConfigs, ResourceKind::Group, group),
             Admin::DeleteRecords { partition, .. } => on_topic(Delete, partition.topic),
             Admin::ConfigureCluster { .. } | Admin::ChangeQuotas { .. } => on_cluster(AlterConfigs),
-            Admin::Rehearse(admin) => self.lacks_right(image, admin),
+            Admin::Rehearse(admin) | Admin::Planned(_, admin) => self.lacks_right(image, admin),
             _ => on_cluster(Alter),
         }
     }

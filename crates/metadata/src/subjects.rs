@@ -13,7 +13,7 @@ use crate::{
 
 /// Their hashes are on record, so new kinds go at the end.
 #[derive(Serialize)]
-enum Subject<'a> {
+pub(crate) enum Subject<'a> {
     Setting(&'a str),
     Config(TopicId, &'a str),
     CreatedTopic(&'a str),
@@ -33,13 +33,18 @@ enum Subject<'a> {
     WholeList(TopicId, &'a str),
     Maintenance(BrokerId),
     ConfigOfGroup(&'a str, &'a str),
+    /// This and the next two fence only [plans](crate::Plan).
+    AnySetting,
+    /// Of this topic, or of any.
+    AnyConfig(Option<TopicId>),
+    AnyAcl,
     ReleaseOfGroup(&'a str),
     /// Of the topic with this UUID.
     Closure(u128),
 }
 
 impl Subject<'_> {
-    fn id(self) -> SubjectId {
+    pub(crate) fn id(self) -> SubjectId {
         SubjectId(crc_fast::checksum(Crc64Nvme, &encode(&self)))
     }
 }
@@ -124,7 +129,7 @@ impl Subjects {
             | Admin::ClaimStore { .. } => Self::default(),
             // These decide nothing that the controller would not by itself.
             Admin::ElectPreferred(_) | Admin::Rehearse(_) => Self::default(),
-            Admin::Stamped(..) | Admin::Warranted(..) => unreachable!("it is bare"),
+            Admin::Stamped(..) | Admin::Warranted(..) | Admin::Planned(..) => unreachable!("it is bare"),
         };
         Self { creation: topic_name.map(|name| CreatedTopic(name).id()), namesake, ..subjects }
     }

@@ -152,6 +152,13 @@ fn one_of_each_kind() -> Vec<Record> {
                 .unwrap()
                 .into(),
         ),
+        Record::GroupConfiguredBy(
+            "queue".into(),
+            vec![(
+                "errors.deadletterqueue.topic.name".into(),
+                shoal_metadata::Caller { principal: "User:ann".into(), host: [10, 0, 0, 47].into() },
+            )],
+        ),
     ]
 }
 

@@ -392,9 +392,9 @@ fn a_deposed_leader_tells_no_lag() {
         let Queue { group, partition, mut producer, coordinator } = stopped(sim).await;
         [A, coordinator].into_iter().for_each(|it| sim.delay_metadata(it, secs(60)));
         sim.pause(A);
+        sim.cut(&[A], &sim.all_but(&[A, coordinator]));
         let leader = || sim.image_of(B).and_then(|it| leader_in(&it, &partition));
         sim.expect(FAILOVER, "another leads", || leader().is_some_and(|it| it != A)).await;
-        sim.cut(&[A], &[B, C]);
         sim.sleep(ms(500)).await;
         producer.try_write_at(leader().unwrap()).await.unwrap();
         sim.resume(A);
