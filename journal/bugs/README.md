@@ -3,7 +3,7 @@
 Each has a file that tells how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. A bug's kind is (A) lost data, (B) a wrong answer,
 (C) a crash or hang, (D) a security hole, or (E) another broken promise. What is left of each is under [Known issues](../../docs/known-issues.md).
 
-## Fixed (762)
+## Fixed (782)
 
 - **Lost data:** [a-seed-outvotes-a-survivor](a-seed-outvotes-a-survivor.md), [abandoned-request](abandoned-request.md),
   [apply-deletes-records-that-the-file-keeps](apply-deletes-records-that-the-file-keeps.md),
@@ -14,6 +14,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [backup-of-a-standby-takes-the-unsafe-commit](backup-of-a-standby-takes-the-unsafe-commit.md),
   [backup-overlooks-a-compacted-topics-loss](backup-overlooks-a-compacted-topics-loss.md),
   [backup-overlooks-a-lost-partition](backup-overlooks-a-lost-partition.md), [backup-overlooks-a-lost-topic](backup-overlooks-a-lost-topic.md),
+  [bad-job-takes-its-neighbours-along](bad-job-takes-its-neighbours-along.md),
   [bare-retention-deletes-without-a-question](bare-retention-deletes-without-a-question.md),
   [batch-behind-a-reused-sequence-confirms-it](batch-behind-a-reused-sequence-confirms-it.md),
   [claim-of-a-moved-store-forgets-what-is-to-be-set-aside](claim-of-a-moved-store-forgets-what-is-to-be-set-aside.md),
@@ -52,6 +53,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [full-follower-lets-retention-tear-a-transaction](full-follower-lets-retention-tear-a-transaction.md),
   [given-up-change-behind-a-backlog](given-up-change-behind-a-backlog.md),
   [given-up-deletion-beside-a-held-creation](given-up-deletion-beside-a-held-creation.md), [given-up-group-deletion](given-up-group-deletion.md),
+  [given-up-reset-of-a-share-group-undoes-a-later-one](given-up-reset-of-a-share-group-undoes-a-later-one.md),
   [group-that-moves-without-a-mirror-loses-its-place](group-that-moves-without-a-mirror-loses-its-place.md), [healthy-from-the-past](healthy-from-the-past.md),
   [kafkajs-with-new-connections-loses-records](kafkajs-with-new-connections-loses-records.md),
   [keep-deletes-the-newer-of-two-backups](keep-deletes-the-newer-of-two-backups.md), [killed-in-recovery](killed-in-recovery.md),
@@ -113,7 +115,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [scrub-and-move-read-only-the-cache](scrub-and-move-read-only-the-cache.md), [seal-can-be-forged](seal-can-be-forged.md),
   [seal-of-a-known-file-can-be-forged](seal-of-a-known-file-can-be-forged.md), [second-mirror-compacts-a-copy](second-mirror-compacts-a-copy.md),
   [send-after-a-refusal-commits-half-a-transaction](send-after-a-refusal-commits-half-a-transaction.md),
-  [set-aside-stops-at-damage](set-aside-stops-at-damage.md), [short-disk-forgets-it](short-disk-forgets-it.md),
+  [set-aside-stops-at-damage](set-aside-stops-at-damage.md),
+  [share-group-skips-new-records-of-a-tiered-topic](share-group-skips-new-records-of-a-tiered-topic.md), [short-disk-forgets-it](short-disk-forgets-it.md),
   [short-retention-is-held-behind-a-read](short-retention-is-held-behind-a-read.md),
   [single-copy-deletes-input-whose-output-it-lacks](single-copy-deletes-input-whose-output-it-lacks.md), [single-copy-unmounted](single-copy-unmounted.md),
   [small-hole-deletes-input-early](small-hole-deletes-input-early.md),
@@ -121,7 +124,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [stale-broker-of-kafka-misleads-a-mirror](stale-broker-of-kafka-misleads-a-mirror.md), [stale-compaction](stale-compaction.md),
   [stale-compaction-lag](stale-compaction-lag.md), [stale-plan-compacts-a-copy](stale-plan-compacts-a-copy.md),
   [stale-proof-after-a-freeze](stale-proof-after-a-freeze.md), [stale-retention](stale-retention.md), [stale-safe-commit](stale-safe-commit.md),
-  [stand-in-expires-early](stand-in-expires-early.md), [standby-compacts-input-whose-output-it-lacks](standby-compacts-input-whose-output-it-lacks.md),
+  [stalled-leader-drops-a-dead-letter](stalled-leader-drops-a-dead-letter.md), [stand-in-expires-early](stand-in-expires-early.md),
+  [standby-compacts-input-whose-output-it-lacks](standby-compacts-input-whose-output-it-lacks.md),
   [standby-compacts-what-the-source-keeps](standby-compacts-what-the-source-keeps.md),
   [standby-deletes-input-after-an-hour](standby-deletes-input-after-an-hour.md),
   [standby-deletes-input-whose-output-it-lacks](standby-deletes-input-whose-output-it-lacks.md),
@@ -138,7 +142,9 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [twin-unseats-live-broker](twin-unseats-live-broker.md), [twins-of-every-replica-free-a-name](twins-of-every-replica-free-a-name.md),
   [two-flipped-bits](two-flipped-bits.md), [two-histories-one-epoch](two-histories-one-epoch.md), [two-old-disks-outvote](two-old-disks-outvote.md),
   [undated-beside-old](undated-beside-old.md), [unlisted-topic-passes-for-deleted](unlisted-topic-passes-for-deleted.md),
-  [uploaded-records-are-given-up](uploaded-records-are-given-up.md), [yield-to-a-blank-copy](yield-to-a-blank-copy.md),
+  [uploaded-records-are-given-up](uploaded-records-are-given-up.md),
+  [user-who-may-not-read-a-queue-has-its-records-given-up](user-who-may-not-read-a-queue-has-its-records-given-up.md),
+  [waiting-dead-letters-are-dropped](waiting-dead-letters-are-dropped.md), [yield-to-a-blank-copy](yield-to-a-blank-copy.md),
   [zero-hours-of-retention-are-set-without-a-question](zero-hours-of-retention-are-set-without-a-question.md), [zeroed-journal](zeroed-journal.md).
 - **Wrong answers:** [abort-of-a-committed-transaction-succeeds](abort-of-a-committed-transaction-succeeds.md),
   [aborted-offsets-count-over-an-open-socket](aborted-offsets-count-over-an-open-socket.md),
@@ -158,13 +164,16 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [controller-that-commits-nothing-is-healthy](controller-that-commits-nothing-is-healthy.md),
   [coordinator-has-not-heard-of-a-closing](coordinator-has-not-heard-of-a-closing.md),
   [copy-lacks-a-marker-that-was-given-up](copy-lacks-a-marker-that-was-given-up.md),
-  [copy-of-a-forced-tier-guesses-outcomes](copy-of-a-forced-tier-guesses-outcomes.md), [delete-all-at-old-leader](delete-all-at-old-leader.md),
-  [deleted-acls-misreported](deleted-acls-misreported.md), [deleted-commits-stay-in-the-copy](deleted-commits-stay-in-the-copy.md),
+  [copy-of-a-forced-tier-guesses-outcomes](copy-of-a-forced-tier-guesses-outcomes.md),
+  [dead-letter-copies-a-deleted-record](dead-letter-copies-a-deleted-record.md), [dead-letter-is-dated-by-one-clock](dead-letter-is-dated-by-one-clock.md),
+  [delete-all-at-old-leader](delete-all-at-old-leader.md), [deleted-acls-misreported](deleted-acls-misreported.md),
+  [deleted-commits-stay-in-the-copy](deleted-commits-stay-in-the-copy.md),
   [deleted-records-return-after-two-overrides](deleted-records-return-after-two-overrides.md), [deleted-yet-confirmed](deleted-yet-confirmed.md),
   [deletion-that-no-replica-reports-is-forgotten](deletion-that-no-replica-reports-is-forgotten.md),
   [deposed-leader-answers-a-session-with-no-news](deposed-leader-answers-a-session-with-no-news.md),
   [deposed-leader-describes-no-transaction](deposed-leader-describes-no-transaction.md), [deposed-leader-knows-no-epoch](deposed-leader-knows-no-epoch.md),
   [deposed-leader-takes-a-commit-back](deposed-leader-takes-a-commit-back.md), [deposed-leader-tells-an-old-end](deposed-leader-tells-an-old-end.md),
+  [deposed-leader-tells-too-small-a-share-lag](deposed-leader-tells-too-small-a-share-lag.md),
   [drain-overlooks-set-aside-records](drain-overlooks-set-aside-records.md), [drained-too-soon](drained-too-soon.md),
   [drills-abort-hides-productions-commit](drills-abort-hides-productions-commit.md),
   [drills-objects-bring-deleted-records-back](drills-objects-bring-deleted-records-back.md),
@@ -191,6 +200,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [joins-another-cluster](joins-another-cluster.md), [json-mangles-bytes](json-mangles-bytes.md),
   [kafka-go-lists-some-groups-without-an-error](kafka-go-lists-some-groups-without-an-error.md),
   [kafkas-older-markers-are-tied-by-clocks](kafkas-older-markers-are-tied-by-clocks.md), [keyless-kafkajs-stores-twice](keyless-kafkajs-stores-twice.md),
+  [lag-leaves-out-an-added-partition](lag-leaves-out-an-added-partition.md),
   [lagging-follower-of-kafka-loses-a-confirmed-offset](lagging-follower-of-kafka-loses-a-confirmed-offset.md),
   [lagging-follower-of-kafka-tears-a-transaction](lagging-follower-of-kafka-tears-a-transaction.md),
   [last-records-are-counted-as-offsets](last-records-are-counted-as-offsets.md),
@@ -294,7 +304,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [kafkajs-cannot-read-a-whole-partition-without-a-controller](kafkajs-cannot-read-a-whole-partition-without-a-controller.md),
   [kafkajs-is-shut-out-without-a-controller](kafkajs-is-shut-out-without-a-controller.md),
   [kafkajs-stops-at-emptied-batches](kafkajs-stops-at-emptied-batches.md), [kafkajs-stops-reading-after-a-cut](kafkajs-stops-reading-after-a-cut.md),
-  [killed-follower-strands-kafkajs](killed-follower-strands-kafkajs.md),
+  [killed-follower-strands-kafkajs](killed-follower-strands-kafkajs.md), [large-poll-is-never-acknowledged](large-poll-is-never-acknowledged.md),
   [last-records-wait-for-each-open-transaction](last-records-wait-for-each-open-transaction.md),
   [late-heartbeat-undoes-a-later-subscription](late-heartbeat-undoes-a-later-subscription.md),
   [late-replica-of-a-newly-tiered-topic-needs-the-store](late-replica-of-a-newly-tiered-topic-needs-the-store.md),
@@ -314,6 +324,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [odd-answer-to-a-deletion-ends-brokers](odd-answer-to-a-deletion-ends-brokers.md), [odd-session-hangs-broker](odd-session-hangs-broker.md),
   [old-broker-answers-a-detour](old-broker-answers-a-detour.md),
   [one-cut-link-holds-readers-past-the-time-out](one-cut-link-holds-readers-past-the-time-out.md),
+  [one-cut-link-stops-dead-letters](one-cut-link-stops-dead-letters.md),
   [one-offset-delete-stalls-the-coordinator](one-offset-delete-stalls-the-coordinator.md),
   [one-refusal-stops-an-older-sarama](one-refusal-stops-an-older-sarama.md),
   [open-transaction-keeps-a-full-cluster-full](open-transaction-keeps-a-full-cluster-full.md),
@@ -346,29 +357,35 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [young-store-without-checkpoints-cannot-start](young-store-without-checkpoints-cannot-start.md).
 - **Security holes:** [acl-remove-takes-both](acl-remove-takes-both.md), [admin-answers-uncharged](admin-answers-uncharged.md),
   [apply-that-waited-at-its-question-grants-what-no-file-does](apply-that-waited-at-its-question-grants-what-no-file-does.md),
-  [audit-lines-are-lost](audit-lines-are-lost.md), [carriage-returns-hide-a-files-settings](carriage-returns-hide-a-files-settings.md),
-  [certificates-cannot-be-revoked](certificates-cannot-be-revoked.md), [certificates-go-by-one-clock](certificates-go-by-one-clock.md),
-  [config-value-forges-an-audit-line](config-value-forges-an-audit-line.md), [costly-chain](costly-chain.md), [crowd-lock-out](crowd-lock-out.md),
-  [crowded-dashboard](crowded-dashboard.md), [cut-off-broker-keeps-acls](cut-off-broker-keeps-acls.md),
-  [data-folder-is-open-to-all](data-folder-is-open-to-all.md), [deleted-groups-leave-no-audit-line](deleted-groups-leave-no-audit-line.md),
+  [audit-lines-are-lost](audit-lines-are-lost.md),
+  [audit-log-lacks-outcomes-and-denials-of-share-groups](audit-log-lacks-outcomes-and-denials-of-share-groups.md),
+  [carriage-returns-hide-a-files-settings](carriage-returns-hide-a-files-settings.md), [certificates-cannot-be-revoked](certificates-cannot-be-revoked.md),
+  [certificates-go-by-one-clock](certificates-go-by-one-clock.md), [config-value-forges-an-audit-line](config-value-forges-an-audit-line.md),
+  [costly-chain](costly-chain.md), [crowd-lock-out](crowd-lock-out.md), [crowded-dashboard](crowded-dashboard.md),
+  [cut-off-broker-keeps-acls](cut-off-broker-keeps-acls.md), [data-folder-is-open-to-all](data-folder-is-open-to-all.md),
+  [dead-letters-reach-a-user-who-may-not-read-their-topic](dead-letters-reach-a-user-who-may-not-read-their-topic.md),
+  [dead-letters-stall-their-broker](dead-letters-stall-their-broker.md), [deleted-groups-leave-no-audit-line](deleted-groups-leave-no-audit-line.md),
   [deleted-onlooker](deleted-onlooker.md), [deleted-user-reads-behind-a-cut](deleted-user-reads-behind-a-cut.md),
   [deleted-user-stays-in](deleted-user-stays-in.md),
   [denial-by-kafkas-name-for-a-certificate-does-not-bind](denial-by-kafkas-name-for-a-certificate-does-not-bind.md),
   [denial-with-kafkas-escapes-does-not-bind](denial-with-kafkas-escapes-does-not-bind.md), [free-answers](free-answers.md),
-  [hook-sees-secrets](hook-sees-secrets.md), [login-outlasts-password](login-outlasts-password.md),
-  [mirror-copies-an-allow-without-its-deny](mirror-copies-an-allow-without-its-deny.md),
+  [group-configs-stop-changes-of-passwords](group-configs-stop-changes-of-passwords.md), [hook-sees-secrets](hook-sees-secrets.md),
+  [login-outlasts-password](login-outlasts-password.md), [mirror-copies-an-allow-without-its-deny](mirror-copies-an-allow-without-its-deny.md),
   [mirror-removes-a-deny-and-keeps-its-allow](mirror-removes-a-deny-and-keeps-its-allow.md), [nobody-demotes](nobody-demotes.md),
   [old-password-stays](old-password-stays.md), [one-clock-decides-logins-while-a-broker-is-down](one-clock-decides-logins-while-a-broker-is-down.md),
-  [one-open-broker](one-open-broker.md), [one-slow-clock-lets-an-expired-token-in](one-slow-clock-lets-an-expired-token-in.md),
+  [one-note-of-flaws-takes-gigabytes](one-note-of-flaws-takes-gigabytes.md), [one-open-broker](one-open-broker.md),
+  [one-slow-clock-lets-an-expired-token-in](one-slow-clock-lets-an-expired-token-in.md),
   [one-visitor-shuts-the-others-out](one-visitor-shuts-the-others-out.md), [other-user-writes-into-a-transaction](other-user-writes-into-a-transaction.md),
   [pages-show-groups-to-a-denied-host](pages-show-groups-to-a-denied-host.md), [pages-show-lag-to-a-denied-host](pages-show-lag-to-a-denied-host.md),
   [pinned-answers](pinned-answers.md), [pinned-requests](pinned-requests.md), [plain-lock-out](plain-lock-out.md), [quota-evaded](quota-evaded.md),
   [quota-of-another](quota-of-another.md), [reader-demotes](reader-demotes.md), [revoked-admin](revoked-admin.md),
   [second-settings-file-is-not-read](second-settings-file-is-not-read.md),
   [second-whole-restore-brings-a-deleted-user-back](second-whole-restore-brings-a-deleted-user-back.md),
+  [share-fetch-gives-records-after-the-right-is-gone](share-fetch-gives-records-after-the-right-is-gone.md),
+  [share-session-of-unknown-partitions-stalls-its-broker](share-session-of-unknown-partitions-stalls-its-broker.md),
   [standby-keeps-a-deleted-user](standby-keeps-a-deleted-user.md), [starred-deny-of-a-file-denies-nothing](starred-deny-of-a-file-denies-nothing.md),
   [stranger-demotes](stranger-demotes.md), [super-user-by-kafkas-name-is-bound](super-user-by-kafkas-name-is-bound.md),
-  [withdrawn-last-key-goes-on-working](withdrawn-last-key-goes-on-working.md).
+  [user-of-one-group-stops-the-mirror](user-of-one-group-stops-the-mirror.md), [withdrawn-last-key-goes-on-working](withdrawn-last-key-goes-on-working.md).
 - **Other broken promises:** [added-partitions-fail-a-send-of-kafkajs](added-partitions-fail-a-send-of-kafkajs.md),
   [advice-after-a-failed-login-leads-nowhere](advice-after-a-failed-login-leads-nowhere.md), [anchors-window](anchors-window.md),
   [backup-fails-if-a-topic-is-deleted](backup-fails-if-a-topic-is-deleted.md), [bad-lz4-block-stops-consumers](bad-lz4-block-stops-consumers.md),
@@ -505,13 +522,11 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [refused-voter-cannot-stand-in](refused-voter-cannot-stand-in.md), [two-of-three-return-in-vain](two-of-three-return-in-vain.md),
   [wiped-plus-dead-stops](wiped-plus-dead-stops.md).
 
-## There was no time for these (92)
+## There was no time for these (72)
 
 - **Lost data:** [another-kafka-brokers-retention-empties-the-copy](another-kafka-brokers-retention-empties-the-copy.md),
-  [bad-job-takes-its-neighbours-along](bad-job-takes-its-neighbours-along.md),
   [clone-on-the-same-machines-deletes-production-objects](clone-on-the-same-machines-deletes-production-objects.md),
   [full-disks-tear-a-confirmed-commit](full-disks-tear-a-confirmed-commit.md),
-  [given-up-reset-of-a-share-group-undoes-a-later-one](given-up-reset-of-a-share-group-undoes-a-later-one.md),
   [join-through-a-balancer-forks-the-cluster](join-through-a-balancer-forks-the-cluster.md),
   [kafka-without-topic-ids-is-promoted-empty](kafka-without-topic-ids-is-promoted-empty.md),
   [late-abort-through-haproxy-tears-a-confirmed-commit](late-abort-through-haproxy-tears-a-confirmed-commit.md),
@@ -520,18 +535,11 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [rebuilt-copy-compacts-a-committed-record-away](rebuilt-copy-compacts-a-committed-record-away.md),
   [recovered-sources-old-retention-empties-the-standby](recovered-sources-old-retention-empties-the-standby.md),
   [rehearsed-topic-passes-for-whole](rehearsed-topic-passes-for-whole.md),
-  [restart-ages-records-after-an-unsteady-clock](restart-ages-records-after-an-unsteady-clock.md),
-  [share-group-skips-new-records-of-a-tiered-topic](share-group-skips-new-records-of-a-tiered-topic.md),
-  [stalled-leader-drops-a-dead-letter](stalled-leader-drops-a-dead-letter.md),
-  [user-who-may-not-read-a-queue-has-its-records-given-up](user-who-may-not-read-a-queue-has-its-records-given-up.md),
-  [waiting-dead-letters-are-dropped](waiting-dead-letters-are-dropped.md).
+  [restart-ages-records-after-an-unsteady-clock](restart-ages-records-after-an-unsteady-clock.md).
 - **Wrong answers:** [can-stop-page-says-yes-after-another-broker-has-stopped](can-stop-page-says-yes-after-another-broker-has-stopped.md),
-  [copy-of-kafka-3-0-joins-two-topics](copy-of-kafka-3-0-joins-two-topics.md), [dead-letter-copies-a-deleted-record](dead-letter-copies-a-deleted-record.md),
-  [dead-letter-is-dated-by-one-clock](dead-letter-is-dated-by-one-clock.md), [deleted-promoted-topic-comes-back](deleted-promoted-topic-comes-back.md),
-  [deposed-leader-tells-too-small-a-share-lag](deposed-leader-tells-too-small-a-share-lag.md),
+  [copy-of-kafka-3-0-joins-two-topics](copy-of-kafka-3-0-joins-two-topics.md), [deleted-promoted-topic-comes-back](deleted-promoted-topic-comes-back.md),
   [first-transaction-stops-a-far-standby](first-transaction-stops-a-far-standby.md),
   [forced-leader-commits-an-aborted-record](forced-leader-commits-an-aborted-record.md),
-  [lag-leaves-out-an-added-partition](lag-leaves-out-an-added-partition.md),
   [losses-read-calls-sound-records-damaged](losses-read-calls-sound-records-damaged.md),
   [no-alert-fires-when-every-pod-is-gone](no-alert-fires-when-every-pod-is-gone.md),
   [promotion-vouches-for-what-the-standby-has-lost](promotion-vouches-for-what-the-standby-has-lost.md),
@@ -551,23 +559,15 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [helm-rollback-stops-brokers-that-were-not-drained](helm-rollback-stops-brokers-that-were-not-drained.md),
   [hung-follower-beside-a-restarted-leader](hung-follower-beside-a-restarted-leader.md), [idle-voters-cannot-elect](idle-voters-cannot-elect.md),
   [kafka-3-on-zookeeper-cannot-be-mirrored](kafka-3-on-zookeeper-cannot-be-mirrored.md),
-  [kafkajs-with-repeated-records-stands-still](kafkajs-with-repeated-records-stands-still.md),
-  [large-poll-is-never-acknowledged](large-poll-is-never-acknowledged.md), [leader-must-compact-first](leader-must-compact-first.md),
+  [kafkajs-with-repeated-records-stands-still](kafkajs-with-repeated-records-stands-still.md), [leader-must-compact-first](leader-must-compact-first.md),
   [many-producers-stop-a-standbys-cuts](many-producers-stop-a-standbys-cuts.md), [many-topics-put-off-the-first-cut](many-topics-put-off-the-first-cut.md),
   [moved-coordinator-strands-librdkafka](moved-coordinator-strands-librdkafka.md), [no-controller-unexplained](no-controller-unexplained.md),
-  [one-cut-link-stops-dead-letters](one-cut-link-stops-dead-letters.md), [probe-ends-consumers-of-kafkajs](probe-ends-consumers-of-kafkajs.md),
-  [restarted-broker-is-never-linked](restarted-broker-is-never-linked.md), [resting-follower-keeps-writes-waiting](resting-follower-keeps-writes-waiting.md),
+  [probe-ends-consumers-of-kafkajs](probe-ends-consumers-of-kafkajs.md), [restarted-broker-is-never-linked](restarted-broker-is-never-linked.md),
+  [resting-follower-keeps-writes-waiting](resting-follower-keeps-writes-waiting.md),
   [source-that-commits-by-interval-never-commits](source-that-commits-by-interval-never-commits.md),
   [static-member-and-rebalance-wait-for-each-other](static-member-and-rebalance-wait-for-each-other.md),
   [stuck-io-thread-goes-unnoticed](stuck-io-thread-goes-unnoticed.md), [stuck-thread-cannot-refuse](stuck-thread-cannot-refuse.md),
   [transactional-producer-hangs-behind-proxies](transactional-producer-hangs-behind-proxies.md).
-- **Security holes:** [audit-log-lacks-outcomes-and-denials-of-share-groups](audit-log-lacks-outcomes-and-denials-of-share-groups.md),
-  [dead-letters-reach-a-user-who-may-not-read-their-topic](dead-letters-reach-a-user-who-may-not-read-their-topic.md),
-  [dead-letters-stall-their-broker](dead-letters-stall-their-broker.md), [group-configs-stop-changes-of-passwords](group-configs-stop-changes-of-passwords.md),
-  [one-note-of-flaws-takes-gigabytes](one-note-of-flaws-takes-gigabytes.md),
-  [share-fetch-gives-records-after-the-right-is-gone](share-fetch-gives-records-after-the-right-is-gone.md),
-  [share-session-of-unknown-partitions-stalls-its-broker](share-session-of-unknown-partitions-stalls-its-broker.md),
-  [user-of-one-group-stops-the-mirror](user-of-one-group-stops-the-mirror.md).
 - **Other broken promises:** [answered-deletion-bars-the-next](answered-deletion-bars-the-next.md), [broken-hook-stops-brokers](broken-hook-stops-brokers.md),
   [catching-up-buries-live-writes](catching-up-buries-live-writes.md),
   [clocks-that-were-always-behind-refuse-right-timestamps](clocks-that-were-always-behind-refuse-right-timestamps.md),

@@ -232,6 +232,7 @@ fn records_and_images_keep_their_bytes() {
         kind 56: 45162ad8
         kind 57: b9bc3ab2
         kind 58: 6ab11693
+        kind 59: 3ee0149c
         image: 44fbd9b3
     "#]]
     .assert_eq(&checksums);
