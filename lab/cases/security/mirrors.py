@@ -36,7 +36,7 @@ def locked_standby(cluster):
     return site(cluster, 7)
 
 
-@case(fails="the last cut is")
+@case(ci=True)
 def user_of_one_group_stops_the_mirror(cluster):
     """At a standby, a user who may only configure one group does so in the mirror's term. In the control it names no term."""
     standby = locked_standby(cluster)
@@ -53,7 +53,7 @@ def user_of_one_group_stops_the_mirror(cluster):
     return f"the last cut is {time.time() - cut / 1000:.0f} s old, and a user whose right the source has taken back reads {read} records"
 
 
-@case(fails="staged offsets are deleted")
+@case
 def user_empties_a_stage_and_leaves_no_audit_line(cluster):
     """While no cut is taken, a user with Delete on t deletes its staged records in the mirror's term. In the control it names no term."""
     (
@@ -87,7 +87,7 @@ def user_empties_a_stage_and_leaves_no_audit_line(cluster):
     return f"{deleted} staged offsets are deleted, {'with an' if is_logged else 'with no'} audit line; the mirror says: {told}"
 
 
-@case(fails="the broker grew")
+@case(ci=True)
 def one_note_of_flaws_takes_gigabytes(cluster):
     """A user with Alter on the cluster notes 3,600 flaws of one copy, in a request of 850 KB. In the control it notes 36."""
     standby = locked_standby(cluster)

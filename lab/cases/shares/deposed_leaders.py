@@ -21,7 +21,7 @@ def share_lag(link, group):
         return None if error else lag
 
 
-@case(fails="the lag is told as")
+@case
 def deposed_leader_tells_too_small_a_share_lag(cluster):
     """P16, Q20. A share group's coordinator leads t. Its metadata is late while t moves away and takes 100 records."""
     controller, stale, third = three_on_a_segment(cluster)

@@ -22,7 +22,7 @@ def warning(cluster):
     return next((it.split(": ", 1)[1] for it in lines if "closed the connection of client" in it), "nothing")
 
 
-@case(fails="records came up to")
+@case(ci=True)
 def large_poll_is_never_acknowledged(cluster):
     """Java polls up to 20,000 records, rejects every eighth and accepts the rest. In the control it polls the default 500."""
     one_broker(cluster), cluster.create("t", "--partitions 10"), configure_group(cluster)
@@ -38,7 +38,7 @@ def large_poll_is_never_acknowledged(cluster):
         )
 
 
-@case(fails="no record has come")
+@case(ci=True)
 def share_member_of_many_partitions_gets_nothing(cluster):
     """A member of Java reads 4,200 partitions of one broker. In the control they are 4,000."""
     one_broker(cluster), cluster.create("t", f"--partitions {4200 if FAULT else 4000}"), configure_group(cluster)

@@ -30,7 +30,7 @@ def reject(member, records):
     assert list(member.commit_sync().values()) == [None], "the rejection was not confirmed"
 
 
-@case(fails="letters are written and")
+@case
 def one_cut_link_stops_dead_letters(cluster):
     """The leaders of a queue and of its dead letters cannot reach each other. Both reach the four other brokers."""
     cluster.segment(6), cluster.grow(6), place(cluster, "t", [1, 2, 3]), place(cluster, "dlq", [4, 5, 6])
@@ -48,7 +48,7 @@ def one_cut_link_stops_dead_letters(cluster):
     return f"after 60 s, {letters} of 100 letters are written and {waiting} good records wait; the status is {state}"
 
 
-@case(fails="has no dead letter")
+@case
 def stalled_leader_drops_a_dead_letter(cluster):
     """A leader stalls for 1.5 s. The group is given a topic for dead letters, and after that answer a member rejects a record."""
     cluster.grow(3)
@@ -70,7 +70,7 @@ def stalled_leader_drops_a_dead_letter(cluster):
         return f"the rejection is confirmed, and has no dead letter; {cluster.cli('group describe g').stdout.splitlines()[0]}"
 
 
-@case(fails="days ahead")
+@case
 def dead_letter_is_dated_by_one_clock(cluster):
     """The clock of a queue's leader is a year ahead. Its dead letter goes to a topic with LogAppendTime, on another leader."""
     cluster.grow(3), place(cluster, "t", [1, 2, 3]), place(cluster, "dlq", [2, 3, 1])
@@ -85,7 +85,7 @@ def dead_letter_is_dated_by_one_clock(cluster):
     return any(days) and f"the letter and the next record are dated {days} days ahead"
 
 
-@case(fails="the value of the deleted record")
+@case
 def dead_letter_copies_a_deleted_record(cluster):
     """A member holds two records. The first is deleted, and then both are rejected. In the control it has a batch of its own."""
     cluster.grow(1), cluster.create("t"), cluster.create("dlq", f"--partitions 1 --set {TAKES_LETTERS}")
