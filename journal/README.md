@@ -233,11 +233,8 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [check-of-moving-deciders-and-the-upgrade](check-of-moving-deciders-and-the-upgrade.md): deciders that leave and come home under faults, the whole upgrade from 0.4.0, and why groups stand still.
 - [check-of-clients-0.5.0](check-of-clients-0.5.0.md), [check-of-tools-0.5.0](check-of-tools-0.5.0.md): the second independent check of 0.5.0.
 - [check-of-0.5.0](check-of-0.5.0.md): the audit and the records of clients after the last fixes, and many logs through power cuts on full disks.
-<<<<<<< HEAD
 - [check-of-tools-0.5.0](check-of-tools-0.5.0.md): an independent one of backups, restores, tiered storage, upgrades and maintenance.
-=======
 - [check-of-the-core-0.5.0](check-of-the-core-0.5.0.md): a second check of the core, with days that pass, and three bugs of producers that a log does not know.
->>>>>>> e95f9ba4b856f927ca3ec5ce3abbc82dd213032d
 - [load-generator](load-generator.md): thousands of producers, with every record checked.
 - [harder-target](harder-target.md): one command for dense brokers in three zones, and what its runs showed.
 - [independent-check](independent-check.md): real clients under random faults, the duplicates that only they showed, and a deadlock in librdkafka.
