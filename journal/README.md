@@ -221,6 +221,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [containers](containers.md): the Compose file and the StatefulSet, tried without a container runtime.
 - [helm-chart](helm-chart.md): the image, the guard, and a Service for each broker, tried on a real Kubernetes.
 - [safe-plans](safe-plans.md): the order and the fence by which `shoal apply` may be cut short or raced.
+- [check-of-safe-commands](check-of-safe-commands.md): an independent check of that, and of the tests that changed with cluster version 13.
 - [operator-commands](operator-commands.md): moving replicas, a cluster in a file, and Kafka's properties.
 - [check-of-transactions-and-tiers](check-of-transactions-and-tiers.md): the audit with transactions, an object store and an upgrade, and what it found.
 - [check-of-the-standby-and-hang-ups](check-of-the-standby-and-hang-ups.md): an independent check of late syncs, of logins without a controller, and of hang-ups, which slow a producer that is over its quota.
