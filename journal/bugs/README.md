@@ -524,7 +524,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [refused-voter-cannot-stand-in](refused-voter-cannot-stand-in.md), [two-of-three-return-in-vain](two-of-three-return-in-vain.md),
   [wiped-plus-dead-stops](wiped-plus-dead-stops.md).
 
-## There was no time for these (103)
+## There was no time for these (109)
 
 - **Lost data:** [another-kafka-brokers-retention-empties-the-copy](another-kafka-brokers-retention-empties-the-copy.md),
   [backup-prunes-the-last-copy-of-given-up-records](backup-prunes-the-last-copy-of-given-up-records.md),
@@ -535,7 +535,9 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [join-through-a-balancer-forks-the-cluster](join-through-a-balancer-forks-the-cluster.md),
   [kafka-without-topic-ids-is-promoted-empty](kafka-without-topic-ids-is-promoted-empty.md),
   [late-abort-through-haproxy-tears-a-confirmed-commit](late-abort-through-haproxy-tears-a-confirmed-commit.md),
-  [mirror-drains-its-stage-over-a-hole](mirror-drains-its-stage-over-a-hole.md), [overlapping-backups-leave-none](overlapping-backups-leave-none.md),
+  [mirror-drains-its-stage-over-a-hole](mirror-drains-its-stage-over-a-hole.md),
+  [misspelt-bootstrap-leads-to-another-cluster](misspelt-bootstrap-leads-to-another-cluster.md),
+  [overlapping-backups-leave-none](overlapping-backups-leave-none.md),
   [planned-promotion-expires-what-a-group-has-yet-to-read](planned-promotion-expires-what-a-group-has-yet-to-read.md),
   [position-without-an-epoch-skips-new-records](position-without-an-epoch-skips-new-records.md),
   [quiet-producer-loses-confirmed-records](quiet-producer-loses-confirmed-records.md),
@@ -546,7 +548,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [reverted-machine-stays-trusted](reverted-machine-stays-trusted.md), [rollback-unseen](rollback-unseen.md),
   [stock-client-repeats-a-deletion-unnoticed](stock-client-repeats-a-deletion-unnoticed.md),
   [store-on-record-is-removed-all-the-same](store-on-record-is-removed-all-the-same.md), [unseen-damage-is-a-second-disk](unseen-damage-is-a-second-disk.md),
-  [voters-go-back-beside-one-dead-machine](voters-go-back-beside-one-dead-machine.md).
+  [voters-go-back-beside-one-dead-machine](voters-go-back-beside-one-dead-machine.md),
+  [zero-hours-empty-topics-amid-an-upgrade](zero-hours-empty-topics-amid-an-upgrade.md).
 - **Wrong answers:** [backup-amid-a-move-raises-the-replication-factor](backup-amid-a-move-raises-the-replication-factor.md),
   [can-stop-page-says-yes-after-another-broker-has-stopped](can-stop-page-says-yes-after-another-broker-has-stopped.md),
   [copy-of-kafka-3-0-joins-two-topics](copy-of-kafka-3-0-joins-two-topics.md), [deleted-promoted-topic-comes-back](deleted-promoted-topic-comes-back.md),
@@ -554,13 +557,14 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [first-transaction-stops-a-far-standby](first-transaction-stops-a-far-standby.md),
   [forced-leader-commits-an-aborted-record](forced-leader-commits-an-aborted-record.md),
   [garbled-upload-passes-for-a-rotten-object](garbled-upload-passes-for-a-rotten-object.md),
-  [history-lost-before-version-12](history-lost-before-version-12.md),
+  [growth-of-two-topics-is-called-invalid](growth-of-two-topics-is-called-invalid.md), [history-lost-before-version-12](history-lost-before-version-12.md),
   [kafka-python-describes-a-topic-without-its-configs](kafka-python-describes-a-topic-without-its-configs.md),
   [kafka-python-lists-no-groups-of-a-broker-that-is-back](kafka-python-lists-no-groups-of-a-broker-that-is-back.md),
-  [librdkafka-lists-some-groups-without-an-error](librdkafka-lists-some-groups-without-an-error.md),
+  [large-apply-fences-itself](large-apply-fences-itself.md), [librdkafka-lists-some-groups-without-an-error](librdkafka-lists-some-groups-without-an-error.md),
   [losses-read-calls-sound-records-damaged](losses-read-calls-sound-records-damaged.md), [new-epoch-stores-twice](new-epoch-stores-twice.md),
   [no-alert-fires-when-every-pod-is-gone](no-alert-fires-when-every-pod-is-gone.md),
   [promotion-vouches-for-what-the-standby-has-lost](promotion-vouches-for-what-the-standby-has-lost.md),
+  [records-that-are-written-again-lose-their-carriage-returns](records-that-are-written-again-lose-their-carriage-returns.md),
   [reopened-topic-passes-for-copied](reopened-topic-passes-for-copied.md), [saramas-aborted-write-is-committed](saramas-aborted-write-is-committed.md),
   [steady-producers-of-the-brief-are-refused](steady-producers-of-the-brief-are-refused.md),
   [timed-out-commit-of-librdkafka-undoes-a-later-one](timed-out-commit-of-librdkafka-undoes-a-later-one.md),
@@ -593,6 +597,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [static-member-that-restarts-amid-a-handover-orphans-partitions](static-member-that-restarts-amid-a-handover-orphans-partitions.md),
   [stuck-io-thread-goes-unnoticed](stuck-io-thread-goes-unnoticed.md), [stuck-thread-cannot-refuse](stuck-thread-cannot-refuse.md),
   [transactional-producer-hangs-behind-proxies](transactional-producer-hangs-behind-proxies.md).
+- **Security holes:** [starred-prefix-of-groups-denies-nothing](starred-prefix-of-groups-denies-nothing.md).
 - **Other broken promises:** [answered-deletion-bars-the-next](answered-deletion-bars-the-next.md), [broken-hook-stops-brokers](broken-hook-stops-brokers.md),
   [catching-up-buries-live-writes](catching-up-buries-live-writes.md),
   [clocks-that-were-always-behind-refuse-right-timestamps](clocks-that-were-always-behind-refuse-right-timestamps.md),
