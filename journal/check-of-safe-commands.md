@@ -49,3 +49,8 @@ The journey is stricter: from 0.5.0 it excuses no failed job.
 - The pins of an interrupted `apply` stay as topics' own configs, and `shoal settings set` then does not reach those topics.
 - A quota with an empty `client_id` passes the check ahead, and is refused midway. That was seen once.
 - A file of librdkafka's with a line such as `[default]` is now refused.
+
+## What became of it
+
+All six bugs are fixed, and so is the lead in `refuse_whole`. The script of version 11's lost history demands its exact range and its audit again, and both cases of rolling upgrades have a twin from 0.4.0.
+The scripts of `upgrades.rs` begin at the last release, as they always have. Two seeds in five still begin at an older version, half of them at 11 and half at 12.

@@ -3,7 +3,7 @@
 Each has a file that tells how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. A bug's kind is (A) lost data, (B) a wrong answer,
 (C) a crash or hang, (D) a security hole, or (E) another broken promise. What is left of each is under [Known issues](../../docs/known-issues.md).
 
-## Fixed (783)
+## Fixed (789)
 
 - **Lost data:** [a-seed-outvotes-a-survivor](a-seed-outvotes-a-survivor.md), [abandoned-request](abandoned-request.md),
   [apply-deletes-records-that-the-file-keeps](apply-deletes-records-that-the-file-keeps.md),
@@ -74,6 +74,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [metadata-goes-back](metadata-goes-back.md), [mirror-copies-another-clusters-commits](mirror-copies-another-clusters-commits.md),
   [mirror-copies-commits-of-a-partition-that-has-parted](mirror-copies-commits-of-a-partition-that-has-parted.md),
   [mirror-overwrites-a-commit-of-a-group-that-has-moved](mirror-overwrites-a-commit-of-a-group-that-has-moved.md), [missing-journal](missing-journal.md),
+  [misspelt-bootstrap-leads-to-another-cluster](misspelt-bootstrap-leads-to-another-cluster.md),
   [monitor-hides-a-moved-transactional-group](monitor-hides-a-moved-transactional-group.md),
   [monitor-makes-a-moved-group-skip-work](monitor-makes-a-moved-group-skip-work.md), [most-brokers-keep-the-old-store](most-brokers-keep-the-old-store.md),
   [moved-group-is-forgotten-in-a-failover](moved-group-is-forgotten-in-a-failover.md), [moved-group-outruns-its-output](moved-group-outruns-its-output.md),
@@ -146,6 +147,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [uploaded-records-are-given-up](uploaded-records-are-given-up.md),
   [user-who-may-not-read-a-queue-has-its-records-given-up](user-who-may-not-read-a-queue-has-its-records-given-up.md),
   [waiting-dead-letters-are-dropped](waiting-dead-letters-are-dropped.md), [yield-to-a-blank-copy](yield-to-a-blank-copy.md),
+  [zero-hours-empty-topics-amid-an-upgrade](zero-hours-empty-topics-amid-an-upgrade.md),
   [zero-hours-of-retention-are-set-without-a-question](zero-hours-of-retention-are-set-without-a-question.md), [zeroed-journal](zeroed-journal.md).
 - **Wrong answers:** [abort-of-a-committed-transaction-succeeds](abort-of-a-committed-transaction-succeeds.md),
   [aborted-offsets-count-over-an-open-socket](aborted-offsets-count-over-an-open-socket.md),
@@ -195,7 +197,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [given-up-transaction-state](given-up-transaction-state.md), [given-up-twin-is-served-for-a-lost-object](given-up-twin-is-served-for-a-lost-object.md),
   [greatest-time-gone](greatest-time-gone.md), [greatest-time-names-a-record-with-another-time](greatest-time-names-a-record-with-another-time.md),
   [group-hides-refusal](group-hides-refusal.md), [group-stuck-before-its-first-commit](group-stuck-before-its-first-commit.md),
-  [groups-vanish-while-moving](groups-vanish-while-moving.md), [healthy-while-no-write-is-taken](healthy-while-no-write-is-taken.md),
+  [groups-vanish-while-moving](groups-vanish-while-moving.md), [growth-of-two-topics-is-called-invalid](growth-of-two-topics-is-called-invalid.md),
+  [healthy-while-no-write-is-taken](healthy-while-no-write-is-taken.md),
   [held-commit-drops-a-later-transactions-offsets](held-commit-drops-a-later-transactions-offsets.md), [hidden-topic-expels](hidden-topic-expels.md),
   [idle-share-group-skips-new-records](idle-share-group-skips-new-records.md), [inquest-decides-on-a-guess](inquest-decides-on-a-guess.md),
   [joins-another-cluster](joins-another-cluster.md), [json-mangles-bytes](json-mangles-bytes.md),
@@ -203,7 +206,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [kafkas-older-markers-are-tied-by-clocks](kafkas-older-markers-are-tied-by-clocks.md), [keyless-kafkajs-stores-twice](keyless-kafkajs-stores-twice.md),
   [lag-leaves-out-an-added-partition](lag-leaves-out-an-added-partition.md),
   [lagging-follower-of-kafka-loses-a-confirmed-offset](lagging-follower-of-kafka-loses-a-confirmed-offset.md),
-  [lagging-follower-of-kafka-tears-a-transaction](lagging-follower-of-kafka-tears-a-transaction.md),
+  [lagging-follower-of-kafka-tears-a-transaction](lagging-follower-of-kafka-tears-a-transaction.md), [large-apply-fences-itself](large-apply-fences-itself.md),
   [last-records-are-counted-as-offsets](last-records-are-counted-as-offsets.md),
   [last-records-are-counted-from-an-open-transaction](last-records-are-counted-from-an-open-transaction.md),
   [late-garbled-upload-hides-its-sound-twin](late-garbled-upload-hides-its-sound-twin.md),
@@ -241,9 +244,11 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [promotion-overlooks-a-first-commit-at-kafka](promotion-overlooks-a-first-commit-at-kafka.md),
   [queued-commit-undoes-a-later-transaction](queued-commit-undoes-a-later-transaction.md), [quota-refuses-writes](quota-refuses-writes.md),
   [ready-though-out-of-sync](ready-though-out-of-sync.md), [ready-while-leaving-copy-is-empty](ready-while-leaving-copy-is-empty.md),
-  [real-stores-differ](real-stores-differ.md), [recreated-for-producer](recreated-for-producer.md),
-  [redone-write-lets-an-aborted-one-in](redone-write-lets-an-aborted-one-in.md), [regrown-partition-inherits-a-commit](regrown-partition-inherits-a-commit.md),
-  [removed-file-raises-alarm](removed-file-raises-alarm.md), [repeated-forced-promotion-forgets-its-doubts](repeated-forced-promotion-forgets-its-doubts.md),
+  [real-stores-differ](real-stores-differ.md),
+  [records-that-are-written-again-lose-their-carriage-returns](records-that-are-written-again-lose-their-carriage-returns.md),
+  [recreated-for-producer](recreated-for-producer.md), [redone-write-lets-an-aborted-one-in](redone-write-lets-an-aborted-one-in.md),
+  [regrown-partition-inherits-a-commit](regrown-partition-inherits-a-commit.md), [removed-file-raises-alarm](removed-file-raises-alarm.md),
+  [repeated-forced-promotion-forgets-its-doubts](repeated-forced-promotion-forgets-its-doubts.md),
   [replay-revives-aborted-records](replay-revives-aborted-records.md), [restart-forgets-damage](restart-forgets-damage.md),
   [restore-claims-an-earlier-backups-commits](restore-claims-an-earlier-backups-commits.md),
   [restore-claims-records-that-it-has-not-restored](restore-claims-records-that-it-has-not-restored.md),
@@ -385,8 +390,9 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [share-fetch-gives-records-after-the-right-is-gone](share-fetch-gives-records-after-the-right-is-gone.md),
   [share-session-of-unknown-partitions-stalls-its-broker](share-session-of-unknown-partitions-stalls-its-broker.md),
   [standby-keeps-a-deleted-user](standby-keeps-a-deleted-user.md), [starred-deny-of-a-file-denies-nothing](starred-deny-of-a-file-denies-nothing.md),
-  [stranger-demotes](stranger-demotes.md), [super-user-by-kafkas-name-is-bound](super-user-by-kafkas-name-is-bound.md),
-  [user-of-one-group-stops-the-mirror](user-of-one-group-stops-the-mirror.md), [withdrawn-last-key-goes-on-working](withdrawn-last-key-goes-on-working.md).
+  [starred-prefix-of-groups-denies-nothing](starred-prefix-of-groups-denies-nothing.md), [stranger-demotes](stranger-demotes.md),
+  [super-user-by-kafkas-name-is-bound](super-user-by-kafkas-name-is-bound.md), [user-of-one-group-stops-the-mirror](user-of-one-group-stops-the-mirror.md),
+  [withdrawn-last-key-goes-on-working](withdrawn-last-key-goes-on-working.md).
 - **Other broken promises:** [added-partitions-fail-a-send-of-kafkajs](added-partitions-fail-a-send-of-kafkajs.md),
   [advice-after-a-failed-login-leads-nowhere](advice-after-a-failed-login-leads-nowhere.md), [anchors-window](anchors-window.md),
   [backup-fails-if-a-topic-is-deleted](backup-fails-if-a-topic-is-deleted.md), [bad-lz4-block-stops-consumers](bad-lz4-block-stops-consumers.md),
@@ -524,7 +530,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [refused-voter-cannot-stand-in](refused-voter-cannot-stand-in.md), [two-of-three-return-in-vain](two-of-three-return-in-vain.md),
   [wiped-plus-dead-stops](wiped-plus-dead-stops.md).
 
-## There was no time for these (109)
+## There was no time for these (103)
 
 - **Lost data:** [another-kafka-brokers-retention-empties-the-copy](another-kafka-brokers-retention-empties-the-copy.md),
   [backup-prunes-the-last-copy-of-given-up-records](backup-prunes-the-last-copy-of-given-up-records.md),
@@ -535,9 +541,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [join-through-a-balancer-forks-the-cluster](join-through-a-balancer-forks-the-cluster.md),
   [kafka-without-topic-ids-is-promoted-empty](kafka-without-topic-ids-is-promoted-empty.md),
   [late-abort-through-haproxy-tears-a-confirmed-commit](late-abort-through-haproxy-tears-a-confirmed-commit.md),
-  [mirror-drains-its-stage-over-a-hole](mirror-drains-its-stage-over-a-hole.md),
-  [misspelt-bootstrap-leads-to-another-cluster](misspelt-bootstrap-leads-to-another-cluster.md),
-  [overlapping-backups-leave-none](overlapping-backups-leave-none.md),
+  [mirror-drains-its-stage-over-a-hole](mirror-drains-its-stage-over-a-hole.md), [overlapping-backups-leave-none](overlapping-backups-leave-none.md),
   [planned-promotion-expires-what-a-group-has-yet-to-read](planned-promotion-expires-what-a-group-has-yet-to-read.md),
   [position-without-an-epoch-skips-new-records](position-without-an-epoch-skips-new-records.md),
   [quiet-producer-loses-confirmed-records](quiet-producer-loses-confirmed-records.md),
@@ -548,8 +552,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [reverted-machine-stays-trusted](reverted-machine-stays-trusted.md), [rollback-unseen](rollback-unseen.md),
   [stock-client-repeats-a-deletion-unnoticed](stock-client-repeats-a-deletion-unnoticed.md),
   [store-on-record-is-removed-all-the-same](store-on-record-is-removed-all-the-same.md), [unseen-damage-is-a-second-disk](unseen-damage-is-a-second-disk.md),
-  [voters-go-back-beside-one-dead-machine](voters-go-back-beside-one-dead-machine.md),
-  [zero-hours-empty-topics-amid-an-upgrade](zero-hours-empty-topics-amid-an-upgrade.md).
+  [voters-go-back-beside-one-dead-machine](voters-go-back-beside-one-dead-machine.md).
 - **Wrong answers:** [backup-amid-a-move-raises-the-replication-factor](backup-amid-a-move-raises-the-replication-factor.md),
   [can-stop-page-says-yes-after-another-broker-has-stopped](can-stop-page-says-yes-after-another-broker-has-stopped.md),
   [copy-of-kafka-3-0-joins-two-topics](copy-of-kafka-3-0-joins-two-topics.md), [deleted-promoted-topic-comes-back](deleted-promoted-topic-comes-back.md),
@@ -557,14 +560,13 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [first-transaction-stops-a-far-standby](first-transaction-stops-a-far-standby.md),
   [forced-leader-commits-an-aborted-record](forced-leader-commits-an-aborted-record.md),
   [garbled-upload-passes-for-a-rotten-object](garbled-upload-passes-for-a-rotten-object.md),
-  [growth-of-two-topics-is-called-invalid](growth-of-two-topics-is-called-invalid.md), [history-lost-before-version-12](history-lost-before-version-12.md),
+  [history-lost-before-version-12](history-lost-before-version-12.md),
   [kafka-python-describes-a-topic-without-its-configs](kafka-python-describes-a-topic-without-its-configs.md),
   [kafka-python-lists-no-groups-of-a-broker-that-is-back](kafka-python-lists-no-groups-of-a-broker-that-is-back.md),
-  [large-apply-fences-itself](large-apply-fences-itself.md), [librdkafka-lists-some-groups-without-an-error](librdkafka-lists-some-groups-without-an-error.md),
+  [librdkafka-lists-some-groups-without-an-error](librdkafka-lists-some-groups-without-an-error.md),
   [losses-read-calls-sound-records-damaged](losses-read-calls-sound-records-damaged.md), [new-epoch-stores-twice](new-epoch-stores-twice.md),
   [no-alert-fires-when-every-pod-is-gone](no-alert-fires-when-every-pod-is-gone.md),
   [promotion-vouches-for-what-the-standby-has-lost](promotion-vouches-for-what-the-standby-has-lost.md),
-  [records-that-are-written-again-lose-their-carriage-returns](records-that-are-written-again-lose-their-carriage-returns.md),
   [reopened-topic-passes-for-copied](reopened-topic-passes-for-copied.md), [saramas-aborted-write-is-committed](saramas-aborted-write-is-committed.md),
   [steady-producers-of-the-brief-are-refused](steady-producers-of-the-brief-are-refused.md),
   [timed-out-commit-of-librdkafka-undoes-a-later-one](timed-out-commit-of-librdkafka-undoes-a-later-one.md),
@@ -597,7 +599,6 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [static-member-that-restarts-amid-a-handover-orphans-partitions](static-member-that-restarts-amid-a-handover-orphans-partitions.md),
   [stuck-io-thread-goes-unnoticed](stuck-io-thread-goes-unnoticed.md), [stuck-thread-cannot-refuse](stuck-thread-cannot-refuse.md),
   [transactional-producer-hangs-behind-proxies](transactional-producer-hangs-behind-proxies.md).
-- **Security holes:** [starred-prefix-of-groups-denies-nothing](starred-prefix-of-groups-denies-nothing.md).
 - **Other broken promises:** [answered-deletion-bars-the-next](answered-deletion-bars-the-next.md), [broken-hook-stops-brokers](broken-hook-stops-brokers.md),
   [catching-up-buries-live-writes](catching-up-buries-live-writes.md),
   [clocks-that-were-always-behind-refuse-right-timestamps](clocks-that-were-always-behind-refuse-right-timestamps.md),

@@ -32,7 +32,7 @@ public class Grower {
 """
 
 
-@case(fails="InvalidPartitionsException")
+@case(ci=True)
 def growth_of_two_topics_is_called_invalid(cluster):
     """Java grows a and b in one call, whose packets are lost for some seconds. Meanwhile b is made anew, except in the control."""
     cluster.segment(3), cluster.grow(3)

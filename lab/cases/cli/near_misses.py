@@ -18,7 +18,7 @@ from support.rig import FAULT, case
 from support.stock_clients import servers
 
 
-@case(fails="production lost its topic")
+@case
 def misspelt_bootstrap_leads_to_another_cluster(cluster):
     """Production is in SHOAL_BOOTSTRAP, and a file names staging by boostrap.servers. The control has the missing letter."""
     cluster.grow(1), cluster.create("orders")
@@ -44,7 +44,7 @@ def misspelt_bootstrap_leads_to_another_cluster(cluster):
     return cluster.read("orders") != ["real"] and f"the file names staging, and production lost its topic: {said(done)}"
 
 
-@case(fails="bob has joined billing-eu")
+@case(ci=True)
 def starred_prefix_of_groups_denies_nothing(cluster):
     """A file denies the groups billing-*, and says that this is a prefix. The control leaves the star out."""
     lock(cluster), cluster.grow(1), cluster.create("t")
@@ -64,7 +64,7 @@ def starred_prefix_of_groups_denies_nothing(cluster):
         return f"bob has joined billing-eu, and has committed for it; apply said: {said(done)}"
 
 
-@case(fails="records differ")
+@case(ci=True)
 def records_that_are_written_again_lose_their_carriage_returns(cluster):
     """P79. Set-aside lines of text are written again as the runbook says. Each ends in a carriage return, except in the control."""
     cluster.grow(3), cluster.create("t")
@@ -80,14 +80,14 @@ def records_that_are_written_again_lose_their_carriage_returns(cluster):
     assert until(60, lambda: list(cluster.data(1).glob("logs/set-aside.*")) and status(cluster)["losses"]["open"])
     cluster.create("t"), time.sleep(5)
     files = f"{cluster.data(1)}/logs/set-aside.*"
-    sh(f"{cluster.shoal} losses read {files} | {cluster.shoal} produce t --bootstrap {addresses(cluster)}")
+    sh(f"{cluster.shoal} losses read {files} | {cluster.shoal} produce t --raw --bootstrap {addresses(cluster)}")
     found = [json.loads(it)["value"] for it in must(cluster, "consume t --json").splitlines()]
     assert len(found) == len(values), f"{len(found)} records were written again"
     changed = [(was, now) for was, now in zip(values, found) if was != now]
     return changed and f"{len(changed)} of 100 records differ: {changed[0][0]!r} is now {changed[0][1]!r}"
 
 
-@case(fails="0 of 100 records are left")
+@case
 def zero_hours_empty_topics_amid_an_upgrade(cluster):
     """Two of three brokers are upgraded, and the controller is not. The new command sets zero hours. In the control all are new."""
     old_cluster(cluster, 3, LAST_RELEASE)
@@ -101,7 +101,7 @@ def zero_hours_empty_topics_amid_an_upgrade(cluster):
     return (left := len(cluster.read("t"))) < 100 and f"{left} of 100 records are left, after: {said(done)}"
 
 
-@case(fails="Somebody else has changed")
+@case
 def large_apply_fences_itself(cluster):
     """Nobody but one apply touches the cluster. It gives each of 3,000 topics seven configs. The control gives each one."""
     cluster.grow(1)
