@@ -120,8 +120,10 @@ pub(crate) struct Notes {
     pub referred_to: Option<BrokerId>,
     /// How many requests it had made by then.
     pub stranded_after: u64,
-    /// By their checksum, when it was first told to send a transaction's offsets again, since the last event that put those in doubt.
+    /// By their checksum, when it was first told to send a transaction's requests again, since the last event that put those in doubt.
     told_to_repeat: VecDeque<(u32, Point)>,
+    /// When the first request came whose answer a producer awaits: for the versions, or about a transaction.
+    pub first_awaited: Option<Tick>,
     answers_in_doubt: u8,
     /// For each [`Listed`], a bit for each shard that its next list must cover.
     owed_shards: [u64; 2],
@@ -253,11 +255,20 @@ impl Connections {
     }
 
     pub fn note_greeting(&mut self, id: ConnectionId, greeting: &ApiVersionsRequest) {
-        self.open.get_mut(&id).into_iter().for_each(|connection| connection.profile.note_greeting(greeting));
+        let Some(connection) = self.open.get_mut(&id) else { return };
+        connection.profile.note_greeting(greeting);
+        if connection.profile.awaits_versions() {
+            connection.notes.first_awaited.get_or_insert(connection.fence.last.tick);
+        }
     }
 
     pub fn is_open(&self, id: ConnectionId) -> bool {
         self.open.contains_key(&id)
+    }
+
+    /// Whether the connection that was opened at this tick still is. It visits them all.
+    pub fn has_opened_at(&self, tick: Tick) -> bool {
+        self.open.values().any(|it| it.fence.opened.tick == tick)
     }
 
     pub fn fence(&mut self, id: ConnectionId) -> Option<&mut ClientPresence> {
@@ -349,7 +360,7 @@ impl Connections {
         }
     }
 
-    /// When the connection was first told to repeat offsets after `changed`. That is `now` if it has not been yet.
+    /// When the connection was first told to repeat a request after `changed`. That is `now` if it has not been yet.
     pub fn told_to_repeat(&mut self, id: ConnectionId, checksum: u32, changed: Tick, now: Point) -> Point {
         const KEPT: usize = 64;
         let Some(told) = self.open.get_mut(&id).map(|it| &mut it.notes.told_to_repeat) else { return now };

@@ -189,4 +189,7 @@ pub enum Ruling {
     Full,
     /// Ask again, perhaps of another broker.
     Unavailable,
+    /// A permit for offsets, whose group's partition the producer has added to this transaction exactly once. Since cluster
+    /// version 13.
+    PermitOfOneAddition { number: u64, earlier: Vec<Marker> },
 }

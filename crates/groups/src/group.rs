@@ -199,8 +199,12 @@ impl Group {
                 self.pending.drop_earlier(cx, sender, &partitions);
                 Ok(Answer::Done)
             }
-            Question::CommitInTransaction(caller, positions, Transaction { producer, number, .. }) => {
+            Question::CommitInTransaction(caller, positions, transaction) => {
+                let Transaction { producer, number, replaces_earlier, .. } = transaction;
                 self.check_transactional_committer(cx, &caller, &positions.keys().copied().collect())?;
+                if replaces_earlier {
+                    self.pending.drop_transaction(cx, (producer.id, number));
+                }
                 self.pending.add(cx, producer, number, positions).map(|()| Answer::Done)
             }
             Question::SafeOffsets(caller, wanted) => {

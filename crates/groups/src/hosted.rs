@@ -44,8 +44,12 @@ impl Hosted {
     }
 
     /// Has the shard decide the question, unless that is fenced. Returns the size of what this made.
-    pub fn put<Name: AsRef<str> + Into<String>>(&mut self, world: &mut World, asked: Asked<Name>) -> usize {
-        if let Question::CommitInTransaction(.., transaction) = asked.question
+    pub fn put<Name: AsRef<str> + Into<String>>(
+        &mut self,
+        world: &mut World,
+        mut asked: Asked<Name>,
+    ) -> usize {
+        if let Question::CommitInTransaction(.., transaction) = &mut asked.question
             && let Err(refusal) = self.producers.admit(transaction, asked.sender)
         {
             world.shared.answers.push_back((asked.ticket, Err(refusal)));

@@ -27,6 +27,8 @@ struct Known {
     aborted: Tick,
     /// Until then it may have sent offsets of which we know nothing.
     unheard: Tick,
+    /// The number of its first transaction with offsets since then. Late ones can be in no other, since its own come behind them.
+    first_with_offsets: Option<u64>,
 }
 
 impl ProducerConnections {
@@ -38,10 +40,8 @@ impl ProducerConnections {
     /// If no offsets had come for the transaction, they are likely to be on their way.
     pub fn note_abort(&mut self, producer: i64, now: Tick, had_offsets: bool) {
         let known = self.of(producer);
-        self.keep(
-            producer,
-            Known { aborted: now, unheard: if had_offsets { known.unheard } else { now }, ..known },
-        );
+        let unheard = if had_offsets { known.unheard } else { now };
+        self.keep(producer, Known { aborted: now, unheard, first_with_offsets: None, ..known });
     }
 
     pub fn doubt(&self, producer: i64, has_own_epoch: bool, sender: Sender) -> Option<PresenceCheck> {
@@ -55,7 +55,7 @@ impl ProducerConnections {
     }
 
     /// The client was asked about any doubt when its request arrived. One that is left has arisen since.
-    pub fn admit(&mut self, transaction: Transaction, sender: Sender) -> Result<(), Refusal> {
+    pub fn admit(&mut self, transaction: &mut Transaction, sender: Sender) -> Result<(), Refusal> {
         let (producer, known) = (transaction.producer.id, self.of(transaction.producer.id));
         // A later epoch may be another process's, whose connections are older.
         let epoch = transaction.producer.epoch;
@@ -68,7 +68,10 @@ impl ProducerConnections {
         if self.doubt(producer, transaction.has_own_epoch, sender).is_some() {
             return Err(Refusal::Loading);
         }
-        self.keep(producer, Known { newest: sender.opened, ..known });
+        let first_with_offsets = known.first_with_offsets.or(Some(transaction.number));
+        transaction.replaces_earlier &= first_with_offsets == Some(transaction.number)
+            && (known.aborted > Tick::default() || sender.opened < known.unheard);
+        self.keep(producer, Known { newest: sender.opened, first_with_offsets, ..known });
         Ok(())
     }
 

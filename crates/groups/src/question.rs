@@ -89,6 +89,8 @@ pub struct Transaction {
     pub number: u64,
     /// Whether the producer's other transactions have other epochs (KIP-890).
     pub has_own_epoch: bool,
+    /// Its client has only one set of offsets for the transaction. Any that came before these were late ones of an aborted one.
+    pub replaces_earlier: bool,
 }
 
 /// Who a client says it is. The default is an outsider, such as a tool.

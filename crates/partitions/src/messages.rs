@@ -139,6 +139,8 @@ pub struct ExplicitFlow {
     pub opened: Moment,
     /// The client may abort with a write in doubt and keep its epoch, so some of its retries must wait.
     pub may_reuse_sequences: bool,
+    /// The client may go on to the next sequence after an abort, so the log would take a late batch for its next.
+    pub must_repeat_after_abort: bool,
     /// The client may send only some of its retries at a time.
     pub retries_in_rounds: bool,
     /// Present if the batch must not overtake one that its client was told to send again.

@@ -19,6 +19,11 @@ pub struct Rejection {
 impl Rejection {
     /// An earlier batch is missing, and may yet come. Every client retries this error.
     pub const YOUNG_GAP: Self = Self::new(ErrorCode::RequestTimedOut, GAP_MESSAGE);
+    /// Every client retries this error too, and knows that nothing was stored.
+    pub(crate) const MAY_BE_ABORTED: Self = Self::new(
+        ErrorCode::NotEnoughReplicas,
+        "This batch may be a late one of the transaction that was aborted. Send it again.",
+    );
     /// The connection is closed in place of an answer.
     pub(crate) const LEFT_CONNECTION: Self =
         Self::new(ErrorCode::NetworkException, "its producer has gone on over a newer connection");

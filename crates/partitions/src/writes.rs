@@ -2,10 +2,10 @@
 
 use rustc_hash::FxHashMap;
 use shoal_base::{
-    About, BatchHeader, Decider, NewBatch, Now, PartitionId, ProducerEpoch, Sequence, prefetch_value,
+    About, BatchHeader, Decider, NewBatch, Now, PartitionId, ProducerEpoch, Sequence, mark, prefetch_value,
 };
-use shoal_replication::{Replicas, SequenceHint, Waiter};
-use shoal_storage::{Log, SequenceCheck};
+use shoal_replication::{Leading, Replicas, SequenceHint, Waiter};
+use shoal_storage::{LastMarker, Log, SequenceCheck};
 
 use crate::deciders::Deciders;
 use crate::transactions::{Owed, Participant, Retry};
@@ -116,23 +116,32 @@ impl Writes {
                 return Err(Rejection::YOUNG_GAP);
             }
         }
-        if evidence.may_be_first && is_producer_unknown(replicas, id, sequence) {
-            return Ok(replicas.append_shown(now, id, batch, SequenceHint::First, waiter)?);
-        }
         let begins = |log: &&Log| !log.transactions().open().contains_key(&sequence.producer);
+        let explicit = transaction.as_ref().and_then(|it| it.explicit);
         let shown = match transaction.and_then(|it| Some((it.explicit, replicas.log(id).filter(begins)?))) {
             Some((None, _)) => SequenceHint::NewEpoch,
             Some((Some(flow), log)) => self.participant.writers.shown(id, sequence, flow.connection, log),
             None => SequenceHint::None,
         };
         let shown = match shown {
+            _ if evidence.may_be_first && is_producer_unknown(replicas, id, sequence) => SequenceHint::First,
             SequenceHint::None if evidence.is_replacement => SequenceHint::Replacement,
             SequenceHint::None => evidence.guess,
             shown => shown,
         };
+        if let Some(flow) = explicit.filter(|it| it.must_repeat_after_abort)
+            && let Ok(Leading { log, .. }) = replicas.leading(id)
+            && let Some(abort) = abort_before(log, sequence).filter(|it| !log.transactions().has_fenced(it))
+            // The log refuses any other by its sequence.
+            && (shown != SequenceHint::None || log.check_batch(batch.header()) == SequenceCheck::Next)
+            && !self.participant.writers.is_repeat(id, sequence, flow.connection, abort.offset)
+        {
+            mark!("api: the first write after an abort must come again");
+            return Err(Rejection::MAY_BE_ABORTED);
+        }
         // One that is turned away at once has replaced nothing yet.
         replicas.append_shown(now, id, batch, shown, waiter)?;
-        if evidence.is_replacement {
+        if evidence.is_replacement && shown != SequenceHint::First {
             self.replies.push_back(Reply::Replaced(waiter));
         }
         Ok(())
@@ -196,7 +205,7 @@ impl Writes {
             |(connection, key)| self.owed.get(&connection).is_some_and(|it| it.has_earlier(key, batch));
         let gap = Gap {
             is_producer_unknown: is_producer_unknown(replicas, id, batch),
-            follows_abort: replicas.log(id).is_some_and(|log| follows_abort(log, batch)),
+            follows_abort: replicas.log(id).is_some_and(|log| abort_before(log, batch).is_some()),
             owes_earlier: owed.is_some_and(has_earlier),
         };
         self.replies.push_back(Reply::Gap(waiter, gap));
@@ -215,13 +224,11 @@ fn is_producer_unknown(replicas: &Replicas, id: PartitionId, batch: Sequence) ->
     replicas.leading(id).is_ok_and(|leading| !leading.log.knows_producer(batch.producer))
 }
 
-fn follows_abort(log: &Log, batch: Sequence) -> bool {
+/// The producer's last marker, if the batch would be its first since, and that has committed none of its epoch.
+fn abort_before(log: &Log, batch: Sequence) -> Option<&LastMarker> {
     let known = log.transactions();
-    !known.open().contains_key(&batch.producer)
-        && known
-            .last_markers()
-            .get(&batch.producer)
-            .is_some_and(|it| it.epoch == batch.epoch && !known.may_have_committed(it))
+    let last = known.last_markers().get(&batch.producer).filter(|it| it.epoch == batch.epoch)?;
+    (!known.open().contains_key(&batch.producer) && !known.may_have_committed(last)).then_some(last)
 }
 
 /// A hint that some writes will soon be sent. In one pass their cache misses overlap.

@@ -15,7 +15,7 @@ use shoal_status::TransactionTally;
 use crate::limits::{LONGEST_ID, Room};
 use crate::producer_ids::ProducerIds;
 use crate::shard::{Shard, World};
-use crate::{Asked, ExpectedOffsets, Outcome, Question, Refusal, home_of};
+use crate::{Asked, EarlierEnds, ExpectedOffsets, Outcome, Question, Refusal, home_of};
 
 /// What the shards of a broker share.
 #[derive(Default)]
@@ -69,6 +69,10 @@ impl Coordinator {
     pub fn may_be_left_over(&self, image: &Image, transactional_id: &str, sender: Sender) -> bool {
         let shard = home_of(image, transactional_id).and_then(|id| self.runtime.shard(id.index));
         shard.is_some_and(|shard| shard.may_be_left_over(transactional_id, sender))
+    }
+
+    pub fn earlier_ends(&self, image: &Image, transactional_id: &str) -> Option<EarlierEnds> {
+        self.runtime.shard(home_of(image, transactional_id)?.index)?.earlier_ends(transactional_id)
     }
 
     /// Exactly one answer follows.

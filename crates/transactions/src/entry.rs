@@ -1,5 +1,6 @@
 //! One transactional id in a coordinator's memory: its record, how much of that is durable, and what it waits for.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use shoal_base::{
@@ -44,6 +45,10 @@ pub struct Entry {
     decided: u64,
     /// When the newest connection was opened that the producer has used in its epoch.
     pub connected: Tick,
+    /// See [`EarlierEnds::may_have_copies`](crate::EarlierEnds::may_have_copies).
+    pub may_have_copies_of_ends: bool,
+    /// The number of a transaction that began in our term, and how often each partition of groups has been added to it.
+    additions: (u64, BTreeMap<PartitionId, u8>),
     /// When the last start arrived that was obeyed, or else when our term began.
     pub started: Tick,
     /// When the connection of that start was opened. What follows it there cannot be older.
@@ -80,6 +85,8 @@ impl Entry {
             synced: 0,
             decided: 0,
             connected,
+            may_have_copies_of_ends: false,
+            additions: Default::default(),
             started,
             inherited,
             interrupted: Tick::default(),
@@ -139,6 +146,21 @@ impl Entry {
         let doubt = inquest.obstacle(replicas, &self.state).ok_or(Refusal::Loading)?;
         let (timeout, partitions) = (self.state.timeout(), inquest.open_partitions());
         Ok(Description { summary: self.summary(), timeout, partitions, doubt: Some(doubt) })
+    }
+
+    /// An addition of the explicit flow has been made. `begins` says that it is its transaction's first.
+    pub fn count_addition(&mut self, begins: bool, of_groups: Option<PartitionId>) {
+        if begins {
+            self.additions = (self.state.number() + 1, BTreeMap::new());
+        }
+        if let Some(partition) = of_groups {
+            let count = self.additions.1.entry(partition).or_default();
+            *count = count.saturating_add(1);
+        }
+    }
+
+    pub fn was_added_once(&self, of_groups: PartitionId) -> bool {
+        self.additions.0 == self.state.number() + 1 && self.additions.1.get(&of_groups) == Some(&1)
     }
 
     pub fn waiting(&self) -> impl Iterator<Item = Ticket> {

@@ -215,6 +215,10 @@ impl State {
         self.number
     }
 
+    pub fn has_ended_in_epoch(&self) -> bool {
+        self.last_end.is_some_and(|it| it.producer == self.producer)
+    }
+
     pub fn timeout(&self) -> Duration {
         self.timeout
     }

@@ -38,7 +38,7 @@ def by_hand(cluster):
     return home, add, write, end
 
 
-@case(fails="a reader gets .*of-the-aborted")
+@case
 def raw_late_write_joins_the_next_transaction(cluster):
     """Raw requests. An aborted transaction's write lies in an open socket, and arrives in the next transaction."""
     _, add, write, end = by_hand(cluster)
@@ -52,7 +52,7 @@ def raw_late_write_joins_the_next_transaction(cluster):
     return "of-the-aborted" in (got := cluster.read("t")) and f"the answers are {answers}, and a reader gets {got}"
 
 
-@case(fails="a reader gets .*meant-to-abort")
+@case
 def raw_late_end_commits_the_next_transaction(cluster):
     """Raw requests. A given-up copy of a commit arrives over a connection that a proxy opens late, amid the next transaction."""
     home, add, write, end = by_hand(cluster)
@@ -139,19 +139,19 @@ def abort_behind_a_cut_link(cluster, command):
     )
 
 
-@case(fails="a reader gets .*of-the-aborted")
+@case
 def saramas_aborted_write_is_committed(cluster):
     """Sarama's link to one leader is cut, and it aborts. The link returns amid its next transaction. In the control it returns before."""
     return abort_behind_a_cut_link(cluster, sarama(cluster))
 
 
-@case(fails="a reader gets .*of-the-aborted")
+@case
 def kafka_pythons_aborted_write_is_committed(cluster):
     """kafka-python's link to one leader is cut, and it aborts. The link returns amid its next transaction. In the control it returns before."""
     return abort_behind_a_cut_link(cluster, kafka_python())
 
 
-@case(fails="committed together, and a reader gets")
+@case
 def late_abort_through_haproxy_tears_a_confirmed_commit(cluster):
     """The guide's HAProxy is reloaded. Sarama 1.45's new connection stalls for 3 s, with an abort in it. The control ends the stall sooner."""
     far_clients(cluster)

@@ -15,6 +15,7 @@ use crate::data::CLOSING_EPOCH;
 const SARAMA: &str = "sarama";
 /// The version of Produce, as of Sarama 1.45.
 const NEWEST_PRODUCE_OF_AN_OLDER_SARAMA: i16 = 7;
+const TIMEOUT_OF_SARAMA: Duration = Duration::from_secs(10);
 const NEWEST_FETCH_OF_OLD_KAFKA_PYTHON: i16 = 4;
 const NEWEST_FETCH_OF_KAFKA_GO: i16 = 10;
 
@@ -169,6 +170,19 @@ impl ClientProfile {
         self.has_named_software || !self.has_asked_for_versions
     }
 
+    /// Whether a transactional batch has the bytes that KafkaJS would send, with any time-out but Sarama's. KafkaJS gives its
+    /// next batch the sequence of one that it has given up, so the log refuses one of the two.
+    pub fn has_rewinding_signature(version: i16, timeout: Duration, batch: BatchHeader<'_>) -> bool {
+        version == PRODUCE_OF_KAFKAJS
+            && batch.leader_epoch() == LeaderEpoch(0)
+            && timeout != TIMEOUT_OF_SARAMA
+    }
+
+    /// Sarama 1.45 asks for the versions alongside its first request, if at all.
+    pub fn awaits_versions(self) -> bool {
+        !self.is_sarama
+    }
+
     /// Java takes a new epoch whenever it aborts with a write in doubt.
     pub fn may_reuse_sequences(self) -> bool {
         !self.is_java
@@ -194,9 +208,14 @@ impl ClientProfile {
         version != TRANSACTIONS_OF_KAFKAJS || self.has_named_software
     }
 
-    /// The same of EndTxn, for which Sarama must not be taken for KafkaJS.
-    pub fn repeats_end_after_close(self, version: i16) -> bool {
+    /// Whether it repeats such a request after a close or an error, where Sarama must not be taken for KafkaJS.
+    pub fn repeats_steps(self, version: i16) -> bool {
         self.repeats_after_close(version) || self.is_sarama
+    }
+
+    /// KafkaJS has one set of offsets for each AddOffsetsToTxn, and repeats all of it. Others repeat only those that were refused.
+    pub fn repeats_offsets_whole(self, version: i16) -> bool {
+        !self.repeats_steps(version)
     }
 
     /// KafkaJS means to repeat TxnOffsetCommit on COORDINATOR_LOAD_IN_PROGRESS, but has that error's name wrong.

@@ -53,6 +53,8 @@ pub(crate) struct Produce {
     timeout: Duration,
     /// See [`ClientProfile::has_unsafe_signature`].
     has_unsafe_signature: bool,
+    /// See [`ClientProfile::has_rewinding_signature`].
+    has_rewinding_signature: bool,
     /// Whether it may be part of a [split send](super::split_sends): first by its bytes, and then by its connection too.
     may_be_split: bool,
     /// Of the whole request, which is what a quota counts.
@@ -101,6 +103,7 @@ impl Produce {
             acks,
             timeout: Duration::from_millis(timeout_ms.max(0) as u64),
             has_unsafe_signature: false,
+            has_rewinding_signature: false,
             may_be_split: false,
             bytes: frame.len(),
             quota: None,
@@ -134,6 +137,10 @@ impl Produce {
                 request.has_unsafe_signature |= batch.is_some_and(|it| {
                     ClientProfile::has_unsafe_signature(header.version, request.timeout, it)
                 });
+                request.has_rewinding_signature |= transactional_id.is_some()
+                    && batch.is_some_and(|it| {
+                        ClientProfile::has_rewinding_signature(header.version, request.timeout, it)
+                    });
                 request.entries.push(Entry {
                     topic: topic.clone(),
                     index,
@@ -247,6 +254,7 @@ impl Handler for Produce {
                             &to,
                             connections,
                             self.transactional_id.as_ref(),
+                            self.has_rewinding_signature,
                         )?),
                         false => None,
                     };
@@ -405,6 +413,7 @@ impl Entry {
         to: &Responder,
         connections: &mut Connections,
         name: Option<&SmolStr>,
+        has_rewinding_signature: bool,
     ) -> Result<Transaction, Failure> {
         let name = name.ok_or(ErrorCode::TransactionalIdAuthorizationFailed)?;
         to.rights.on_transactional_id(image, Operation::Write, name)?;
@@ -413,6 +422,7 @@ impl Entry {
             connection: to.connection,
             opened: connections.fence(to.connection).map_or(Moment::START, |it| it.opened.at),
             may_reuse_sequences: client.may_reuse_sequences(),
+            must_repeat_after_abort: !(has_rewinding_signature && client.may_rewind_sequences()),
             retries_in_rounds: client.retries_in_rounds(),
             owed: self.owed_key(to, connections),
         });

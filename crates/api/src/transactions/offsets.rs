@@ -256,7 +256,7 @@ impl Api {
         partition: PartitionId,
         ruling: &Ruling,
     ) {
-        if let Ruling::Permit { .. } = ruling
+        if let Ruling::Permit { .. } | Ruling::PermitOfOneAddition { .. } = ruling
             && let Some(Asked { purpose: Purpose::Commit(commit), .. }) =
                 self.offset_permits.asked.get(&serial)
             && let doubted = self.doubted_positions(replicas.image(), &commit.group, &commit.positions)
@@ -298,18 +298,20 @@ impl Api {
         let again = ask_again(&self.connections, &to);
         let error = match *ruling {
             // Its producer has yet to be told that the group is added, so these may be the offsets of the aborted one.
-            Ruling::Permit { ref earlier, .. }
+            Ruling::Permit { ref earlier, .. } | Ruling::PermitOfOneAddition { ref earlier, .. }
                 if to.header.version < ADDS_SINCE && earlier.iter().any(|marker| !marker.commits) =>
             {
                 again
             }
-            Ruling::Permit { number, .. }
+            Ruling::Permit { number, .. } | Ruling::PermitOfOneAddition { number, .. }
                 if number > marked && replicas.leading(partition).is_ok_and(|it| it.epoch == epoch) =>
             {
                 let Some(fence) = self.connections.fence(to.connection) else { return };
                 self.groups.sender = fence.sender(to.connection);
-                let transaction =
-                    Transaction { producer, number, has_own_epoch: to.header.version >= ADDS_SINCE };
+                let replaces_earlier = matches!(ruling, Ruling::PermitOfOneAddition { .. })
+                    && self.connections.profile(to.connection).repeats_offsets_whole(to.header.version);
+                let has_own_epoch = to.header.version >= ADDS_SINCE;
+                let transaction = Transaction { producer, number, has_own_epoch, replaces_earlier };
                 let question = Question::CommitInTransaction(caller, positions, transaction);
                 let call = Call { now, replicas, to };
                 return self.groups.ask_one(call, Ok((&group, question)), move |_, answer| {
@@ -317,7 +319,10 @@ impl Api {
                     named.response(if is_loading { again.code() } else { answer.code() })
                 });
             }
-            Ruling::Permit { .. } | Ruling::Pending | Ruling::Unavailable => again,
+            Ruling::Permit { .. }
+            | Ruling::PermitOfOneAddition { .. }
+            | Ruling::Pending
+            | Ruling::Unavailable => again,
             Ruling::NotOpen if to.header.version >= KNOWS_ABORTABLE_SINCE => ErrorCode::TransactionAbortable,
             Ruling::NotOpen => ErrorCode::InvalidTxnState,
             Ruling::Fenced => ErrorCode::InvalidProducerEpoch,

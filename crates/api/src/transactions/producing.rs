@@ -16,12 +16,14 @@ use shoal_status::IN_DOUBT_TAG;
 use shoal_transactions::{Flow, Question};
 
 use super::{NO_PRODUCER, Step, producer};
-use crate::connections::Reason;
+use crate::connections::{Reason, Responder};
 use crate::handler::{Call, Handler};
 use crate::{Api, topics};
 
 /// From this version on, an end raises the epoch (KIP-890).
 const END_IS_IMPLICIT_SINCE: i16 = 5;
+/// Clients send the request again on this, over the same connection.
+const ASK_AGAIN: ErrorCode = ErrorCode::CoordinatorLoadInProgress;
 
 impl Handler for InitProducerIdRequest {
     fn step(&self, _: i16) -> Option<Step<'_>> {
@@ -63,7 +65,11 @@ impl Handler for InitProducerIdRequest {
 
 impl Handler for AddPartitionsToTxnRequest {
     fn step(&self, _: i16) -> Option<Step<'_>> {
-        Some(Step::Explicit { id: &self.v3_and_below_transactional_id })
+        Some(Step::Add { id: &self.v3_and_below_transactional_id })
+    }
+
+    fn ask_to_repeat(self: Box<Self>, api: &mut Api, to: Responder) {
+        api.connections.respond(to, &added(&self.v3_and_below_topics, std::iter::repeat(ASK_AGAIN.code())));
     }
 
     /// All are added, or none.
@@ -116,7 +122,11 @@ pub(crate) fn added(
 
 impl Handler for AddOffsetsToTxnRequest {
     fn step(&self, _: i16) -> Option<Step<'_>> {
-        Some(Step::Explicit { id: &self.transactional_id })
+        Some(Step::Add { id: &self.transactional_id })
+    }
+
+    fn ask_to_repeat(self: Box<Self>, api: &mut Api, to: Responder) {
+        api.connections.respond(to, &AddOffsetsToTxnResponse::default().with_error_code(ASK_AGAIN.code()));
     }
 
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
@@ -141,7 +151,11 @@ impl Handler for AddOffsetsToTxnRequest {
 impl Handler for EndTxnRequest {
     fn step(&self, version: i16) -> Option<Step<'_>> {
         (version < END_IS_IMPLICIT_SINCE && !self.unknown_tagged_fields.contains_key(&IN_DOUBT_TAG))
-            .then_some(Step::Explicit { id: &self.transactional_id })
+            .then_some(Step::End { id: &self.transactional_id })
+    }
+
+    fn ask_to_repeat(self: Box<Self>, api: &mut Api, to: Responder) {
+        api.connections.respond(to, &EndTxnResponse::default().with_error_code(ASK_AGAIN.code()));
     }
 
     fn committed_transaction(&self) -> Option<(&str, ProducerEpoch)> {
@@ -159,7 +173,7 @@ impl Handler for EndTxnRequest {
         // KafkaJS would fail a sound commit. Nor does it begin a transaction after an end without an answer.
         let client = api.connections.profile(call.to.connection);
         if flow == Flow::Explicit
-            && client.repeats_end_after_close(call.to.header.version)
+            && client.repeats_steps(call.to.header.version)
             && coordinator.may_be_left_over(image, &self.transactional_id, api.groups.sender)
         {
             return api.connections.close(call.to.connection, Reason::LateRequest);

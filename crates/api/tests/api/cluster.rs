@@ -8,7 +8,7 @@ use bytes::{Bytes, BytesMut};
 use shoal_api::{Api, ConnectionId, Origin, Output, PasswordCheck, Policy, Request};
 use shoal_base::{BrokerId, Date, Frame, Incarnation, Now, PartitionId, TopicId};
 use shoal_disk::MemoryDisk;
-use shoal_kafka_codec::messages::{ApiKey, RequestHeader, ResponseHeader};
+use shoal_kafka_codec::messages::{ApiKey, ApiVersionsRequest, RequestHeader, ResponseHeader};
 use shoal_kafka_codec::{Decodable, Encodable};
 use shoal_metadata::{Admin, Delta, Endpoint, Image, Issued, Partition, Record, Registration, TopicConfig};
 use shoal_partitions::Partitions;
@@ -419,7 +419,18 @@ impl Cluster {
         version: i16,
         request: &R,
     ) -> R::Response {
-        let client = self.connect(broker);
+        let is_step =
+            [ApiKey::AddPartitionsToTxn, ApiKey::AddOffsetsToTxn, ApiKey::TxnOffsetCommit, ApiKey::EndTxn]
+                .iter()
+                .any(|&key| key as i16 == R::KEY);
+        let client = if is_step { self.greet(broker) } else { self.connect(broker) };
         self.call(client, version, request)
+    }
+
+    /// A new connection that has asked for the versions. Without that, a request about a transaction may have to come twice.
+    pub fn greet(&mut self, broker: usize) -> Client {
+        let client = self.connect(broker);
+        self.call(client, 0, &ApiVersionsRequest::default());
+        client
     }
 }

@@ -168,13 +168,15 @@ impl Producer {
         );
         records.set_transactional();
         let request = produce(&[(index as i32, &records)]).with_transactional_id(Some(id()));
-        let response = cluster.ask(
-            cluster.led_by(partition(index)),
-            if self.flow == Implicit { 12 } else { 9 },
-            &request,
-        );
-        outcome(response.responses[0].partition_responses[0].error_code)
-            .map(|()| self.sequences[index as usize] += 1)
+        let (over, version) =
+            (cluster.connect(cluster.led_by(partition(index))), if self.flow == Implicit { 12 } else { 9 });
+        let mut send =
+            || cluster.call(over, version, &request).responses.remove(0).partition_responses.remove(0);
+        let answer = match send() {
+            it if it.error_message.as_ref().is_some_and(|it| it.contains("a late one")) => send(),
+            it => it,
+        };
+        outcome(answer.error_code).map(|()| self.sequences[index as usize] += 1)
     }
 
     fn adding_offsets(&self) -> AddOffsetsToTxnRequest {
@@ -218,7 +220,7 @@ impl Producer {
     }
 
     fn end(&mut self, cluster: &mut Cluster, commits: bool) -> Outcome {
-        let connection = cluster.connect(cluster.led_by(cluster.home()));
+        let connection = cluster.greet(cluster.led_by(cluster.home()));
         let response = self.send_end(cluster, connection, commits).expect("an answer");
         outcome(response.error_code)?;
         if self.flow == Implicit {
@@ -357,7 +359,7 @@ fn an_explicit_addition_and_a_new_producer_are_answered_the_moment_that_the_mark
     producer.write(cluster, 0).unwrap();
     cluster.hand_over(partition(0), None);
     producer.end(cluster, true).unwrap();
-    let [adding, starting] = [(); 2].map(|()| cluster.connect(0));
+    let [adding, starting] = [(); 2].map(|()| cluster.greet(0));
     cluster.send(adding, 3, &producer.adding(vec![0]));
     cluster.wait(2010);
     assert_eq!(
@@ -600,7 +602,7 @@ fn a_shard_does_not_stand_still_with_a_marker_under_way_or_across_a_failover() {
         cluster.hand_over(partition(1), Some(0));
         cluster.wait(500);
         producer.write(cluster, 0).unwrap();
-        let (before, connection) = (cluster.pause(5000).unwrap(), cluster.connect(0));
+        let (before, connection) = (cluster.pause(5000).unwrap(), cluster.greet(0));
         assert!(producer.send_end(cluster, connection, true).is_none());
         cluster.hand_over(cluster.home(), Some(1));
         let refusal = cluster.receive::<EndTxnRequest>(connection, producer.version()).unwrap();

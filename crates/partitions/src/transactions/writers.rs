@@ -2,7 +2,8 @@
 //!
 //! In that flow nothing in a batch says which transaction it is of. But a producer that gives a write up hangs up, and
 //! goes on over a new connection. What then comes over the old one may be of an aborted transaction, whatever its sequence.
-//! If the late batch comes first, it takes the sequence that its producer will use again, and the log refuses the second.
+//! If the late batch comes first, only its client can tell: nobody repeats a write that was given up. So the first batch after
+//! an abort is refused once, and counts when the same connection brings it again.
 
 use std::time::Duration;
 
@@ -18,6 +19,8 @@ const FEWEST_SWEPT: usize = 1024;
 const REST_FOLLOWS_WITHIN: Duration = Duration::from_millis(1500);
 /// How often the retries of librdkafka wait so. Those of its other partitions can take the places in flight that the rest need.
 const ROUNDS_OF_LIBRDKAFKA: u8 = 3;
+/// More than any client has in flight for one partition.
+const MOST_AWAITED_REPEATS: usize = 16;
 
 #[derive(Default)]
 pub(crate) struct Writers {
@@ -39,6 +42,8 @@ struct Writer {
     /// The first sequence of its last batch whose request failed for good, and where the log ended then.
     failed: Option<(i32, Offset)>,
     doubt: Option<AmbiguousRetry>,
+    /// The first sequences that its connection was told to send again, each with the offset of the abort before it.
+    awaited_repeats: Vec<(i32, Offset)>,
     /// It has written since the last sweep, so its first batch may still await a permit.
     is_recent: bool,
 }
@@ -92,6 +97,7 @@ impl Writers {
             epoch_began: None,
             failed: None,
             doubt: None,
+            awaited_repeats: Vec::new(),
             is_recent: true,
         };
         let mut is_new = false;
@@ -128,6 +134,7 @@ impl Writers {
                 writer.doubt = Some(AmbiguousRetry { end, until: None, rounds: 0 });
             }
             (writer.connection, writer.failed) = (writer.connection.max(connection), None);
+            writer.awaited_repeats.clear();
         }
         if connection < writer.connection {
             return false;
@@ -169,6 +176,19 @@ impl Writers {
                 Retry::EndsDoubt
             }
         }
+    }
+
+    /// Of a batch that would be the first after the abort at this offset. If it is no repeat, its client must be told to send one.
+    pub fn is_repeat(&mut self, id: PartitionId, batch: Sequence, over: ConnectionId, abort: Offset) -> bool {
+        let writer = self.newest.get_mut(&(id, batch.producer)).filter(|it| it.has_sent(batch, over));
+        let Some(Writer { awaited_repeats: awaited, .. }) = writer else { return false };
+        let is_repeat = awaited.contains(&(batch.first, abort));
+        if !is_repeat {
+            awaited.retain(|it| it.1 == abort);
+            awaited.truncate(MOST_AWAITED_REPEATS - 1);
+            awaited.insert(0, (batch.first, abort));
+        }
+        is_repeat
     }
 
     /// The batch's request is answered with an error that no client retries. KafkaJS then winds back the sequences of all

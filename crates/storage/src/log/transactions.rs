@@ -129,6 +129,12 @@ impl Transactions {
         marker.has_closed && self.aborted.binary_search_by_key(&marker.offset, |it| it.marker).is_err()
     }
 
+    /// Whether the marker has aborted a transaction of an earlier epoch than its own, as one does that fences its producer.
+    pub fn has_fenced(&self, marker: &LastMarker) -> bool {
+        let found = self.aborted.binary_search_by_key(&marker.offset, |it| it.marker);
+        found.is_ok_and(|at| self.aborted[at].epoch < marker.epoch)
+    }
+
     pub fn fences(&self, ProducerEpoch { id, epoch }: ProducerEpoch) -> bool {
         let known =
             self.last_markers.get(&id).map(|last| last.epoch).max(self.open.get(&id).map(|it| it.epoch));

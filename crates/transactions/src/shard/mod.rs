@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use shoal_base::{
     About, BrokerId, LeaderEpoch, Marker, Moment, Now, PartitionId, ProducerEpoch, Query, Ruling, Threshold,
-    TopicId, TransactionMessage, decode, earliest, encode, mark, threshold,
+    TopicId, TransactionMessage, Version, decode, earliest, encode, mark, threshold,
 };
 use shoal_coordinator::{PresenceCheck, Sender, Term, Tick, Ticket, Turn, read_key};
 use shoal_metadata::{Image, Topic};
@@ -22,7 +22,7 @@ use crate::inquest::has_lost_records;
 use crate::pause::Pause;
 use crate::spot_check::SpotCheck;
 use crate::state::{Cause, Context, Loss, State};
-use crate::{Answer, Asked, ExpectedOffsets, Flow, Outcome, Question, Refusal, TOPIC};
+use crate::{Answer, Asked, EarlierEnds, ExpectedOffsets, Flow, Outcome, Question, Refusal, TOPIC};
 
 /// For changes that a new coordinator can do without. A busy producer's next decision takes them along.
 const SAVE_WITHIN: Threshold<Duration> = threshold!(
@@ -152,9 +152,15 @@ impl Shard {
                 None
             }
             Question::Add { producer, partitions, fingerprint } => {
+                let groups = world.replicas.image().topic_named(Topic::OF_GROUPS).map(|it| it.id);
                 self.change(world, name, |entry, cx| {
                     check_connection(entry, producer, connected)?;
+                    let begins = !entry.state.is_open();
                     entry.state.add(cx, producer, &partitions, Flow::Explicit)?;
+                    entry.count_addition(
+                        begins,
+                        partitions.first().copied().filter(|it| Some(it.topic) == groups),
+                    );
                     entry.state.fingerprint = fingerprint;
                     Ok(())
                 })?;
@@ -170,7 +176,9 @@ impl Shard {
                 }
                 let successor = self.change(world, name, |entry, cx| {
                     if flow == Flow::Explicit {
+                        let has_moved = entry.state.producer() == producer && entry.connected < connected;
                         check_connection(entry, producer, connected)?;
+                        entry.may_have_copies_of_ends |= has_moved;
                     }
                     match entry.state.end(cx, producer, commits, flow) {
                         // An abort that follows a commit is refused, since it may mean the committed transaction.
@@ -206,6 +214,11 @@ impl Shard {
         self.entries
             .get(name)
             .is_some_and(|it| it.connected == sender.opened && sender.spoke < it.interrupted)
+    }
+
+    pub fn earlier_ends(&self, name: &str) -> Option<EarlierEnds> {
+        let entry = self.entries.get(name).filter(|it| it.state.has_ended_in_epoch())?;
+        Some(EarlierEnds { may_have_copies: entry.may_have_copies_of_ends, connected: entry.connected })
     }
 
     pub fn list(&mut self, ticket: Ticket) {
@@ -252,9 +265,15 @@ impl Shard {
                     }
                 });
                 match permitted.map(|()| &self.entries[name.as_str()]) {
-                    Ok(Entry { state, changed, synced, .. }) => {
-                        let earlier = state.markers_for(partition).collect();
-                        (Ruling::Permit { number: state.number() + 1, earlier }, changed == synced)
+                    Ok(entry @ Entry { state, changed, synced, .. }) => {
+                        let (number, earlier) = (state.number() + 1, state.markers_for(partition).collect());
+                        let permit = match entry.was_added_once(partition) {
+                            true if world.replicas.image().version >= Version::V13 => {
+                                Ruling::PermitOfOneAddition { number, earlier }
+                            }
+                            _ => Ruling::Permit { number, earlier },
+                        };
+                        (permit, changed == synced)
                     }
                     Err(refusal) => (ruling_of(refusal), false),
                 }
@@ -354,6 +373,7 @@ impl Shard {
             }
             if entry.state.producer() != producer {
                 (entry.connected, entry.inherited, entry.interrupted) = Default::default();
+                entry.may_have_copies_of_ends = false;
             }
             if !entry.state.is_open() && must_sync {
                 entry.lapses = world.now.at + world.expiry();

@@ -319,7 +319,8 @@ impl Application {
             if flow == Flow::Explicit {
                 // KafkaJS's offsets name no member.
                 let of_outsider = if application.is_member { Habit::None } else { Habit::SequenceReset };
-                producer.writer.habit = dice.pick(&[Habit::None, Habit::InfersSuccess, of_outsider]);
+                producer.writer.habit =
+                    dice.pick(&[Habit::None, Habit::InfersSuccess, Habit::NumbersOn, of_outsider]);
             }
             producer.set_network(dice.pick(&[ms(300), secs(1), secs(3)]), application.lateness);
             let mut run = Run {

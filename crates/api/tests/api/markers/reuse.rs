@@ -8,6 +8,7 @@ use super::*;
 type Outcome = Option<Result<i64, ErrorCode>>;
 
 const REUSED: Outcome = Some(Err(ErrorCode::UnknownProducerId));
+const AGAIN: Outcome = Some(Err(ErrorCode::NotEnoughReplicas));
 
 impl Cluster {
     /// A write of the transaction with this number, in epoch 0. `None` if it gets no answer.
@@ -18,7 +19,20 @@ impl Cluster {
         self.send_in(number, (client, 11), produce(&[(0, &batch)]))
     }
 
-    fn send_in(&mut self, number: u64, (client, version): (Client, i16), request: ProduceRequest) -> Outcome {
+    /// As a client that is still there, it repeats a write that may be a late one.
+    fn send_in(&mut self, number: u64, over: (Client, i16), request: ProduceRequest) -> Outcome {
+        match self.send_once(number, over, request.clone()) {
+            AGAIN => self.send_once(number, over, request),
+            outcome => outcome,
+        }
+    }
+
+    fn send_once(
+        &mut self,
+        number: u64,
+        (client, version): (Client, i16),
+        request: ProduceRequest,
+    ) -> Outcome {
         self.send(client, version, &request.with_transactional_id(Some(TransactionalId("t".into()))));
         if let Some(TransactionMessage::Ask { serial, .. }) = self.said().pop() {
             self.rule(serial, permit(number));
@@ -266,4 +280,22 @@ fn an_evicted_producer_can_begin_a_new_epoch_but_not_repeat_an_old_one() {
         let outcome = cluster.send_in(2, (client, version), produce(&[(0, &transactional(epoch, 0))]));
         assert_eq!(outcome.unwrap().err(), (!is_taken).then_some(ErrorCode::UnknownServerError));
     }
+}
+
+#[test]
+fn the_first_write_after_an_abort_counts_only_when_its_connection_brings_it_again() {
+    let (mut cluster, own) = after_an_abort();
+    let [late, later, live] = [0; 3].map(|broker| cluster.connect(broker));
+    let write = || produce(&[(0, &transactional(0, 1))]);
+    // Each of its client's attempts was given up, and a proxy brings the last two over connections that open only now.
+    for given_up in [own, late, later] {
+        assert_eq!(cluster.send_once(2, (given_up, 11), write()), AGAIN);
+    }
+    assert_eq!(cluster.send_once(2, (live, 11), write()), AGAIN);
+    cluster.mark(marker(0, 2, false));
+    assert_eq!(cluster.send_once(3, (live, 11), write()), AGAIN, "the repeat was given up too");
+    assert_eq!(cluster.send_once(3, (live, 11), write()), Some(Ok(3)));
+    assert_eq!(cluster.send_once(3, (live, 11), produce(&[(0, &transactional(0, 2))])), Some(Ok(4)));
+    cluster.mark(marker(0, 3, true));
+    assert_eq!(cluster.send_once(4, (live, 11), produce(&[(0, &transactional(0, 3))])), Some(Ok(6)));
 }

@@ -186,7 +186,7 @@ fn a_plain_commit_that_lay_behind_another_does_not_go_back_behind_a_transaction_
 #[test]
 fn a_new_producer_sends_offsets_over_a_connection_that_is_older_than_its_predecessors() {
     in_both_flows(|cluster, mut first| {
-        let older = cluster.connect(0);
+        let older = cluster.greet(0);
         first.commit_offset(cluster, 1).unwrap();
         first.end(cluster, true).unwrap();
         let standby = Producer::new(cluster, first.flow);
@@ -218,11 +218,11 @@ fn kafkajs_must_repeat_the_offsets_that_follow_an_abort_so_those_that_it_gave_up
     }
 }
 
-/// KafkaJS has given up two requests with these offsets, and aborted. They arrive in its next transaction, a second apart.
-fn offset_after_two_that_were_given_up(offsets: [i64; 2]) -> Outcome<i64> {
+/// KafkaJS has given up two requests with these offsets, and aborted. They arrive in its next transaction, a second apart, and
+/// before its own, if it has any. Those are of another partition.
+fn offset_after_two_that_were_given_up(offsets: [i64; 2], has_own: bool) -> Outcome<i64> {
     let cluster = &mut cluster();
-    let (mut producer, own) = (Producer::new(cluster, Explicit), cluster.connect(0));
-    cluster.call(own, 0, &ApiVersionsRequest::default());
+    let (mut producer, own) = (Producer::new(cluster, Explicit), cluster.greet(0));
     cluster.ask(0, 1, &producer.adding_offsets());
     producer.end(cluster, false).unwrap();
     cluster.ask(0, 1, &producer.adding_offsets());
@@ -230,27 +230,133 @@ fn offset_after_two_that_were_given_up(offsets: [i64; 2]) -> Outcome<i64> {
         cluster.call(own, 1, &producer.committing(offset));
         cluster.wait(1000);
     }
+    if has_own {
+        commit_other_partition(cluster, &producer, own);
+    }
+    producer.end(cluster, true).unwrap();
+    cluster.stable_offset()
+}
+
+fn commit_other_partition(cluster: &mut Cluster, producer: &Producer, over: Client) {
+    let mut other = producer.committing(7);
+    other.topics[0].partitions[0].partition_index = 1;
+    assert_eq!(cluster.call(over, 1, &other).topics[0].partitions[0].error_code, 0);
+}
+
+#[test]
+fn other_offsets_that_kafkajs_gave_up_do_not_pass_for_a_repeat() {
+    assert_eq!(offset_after_two_that_were_given_up([50, 60], false), Ok(-1));
+}
+
+#[test]
+fn the_same_offsets_that_kafkajs_gave_up_twice_give_way_to_its_own() {
+    assert_eq!(offset_after_two_that_were_given_up([50, 50], true), Ok(-1));
+}
+
+/// The offset of the first of two sets that arrive after an abort. The first comes twice.
+fn offset_after_two_sets(between: impl FnOnce(&mut Cluster, &Producer)) -> Outcome<i64> {
+    let cluster = &mut cluster();
+    let (mut producer, own) = (Producer::new(cluster, Explicit), cluster.greet(0));
+    cluster.ask(0, 1, &producer.adding_offsets());
+    producer.end(cluster, false).unwrap();
+    cluster.ask(0, 1, &producer.adding_offsets());
+    for _ in 0..2 {
+        cluster.call(own, 1, &producer.committing(50));
+        cluster.wait(1000);
+    }
+    between(cluster, &producer);
+    commit_other_partition(cluster, &producer, own);
     producer.end(cluster, true).unwrap();
     cluster.stable_offset()
 }
 
 #[test]
-fn other_offsets_that_kafkajs_gave_up_do_not_pass_for_a_repeat() {
-    assert_eq!(offset_after_two_that_were_given_up([50, 60]), Ok(-1));
+fn kafkajs_keeps_both_sets_of_offsets_that_it_has_added() {
+    assert_eq!(offset_after_two_sets(|cluster, it| _ = cluster.ask(0, 1, &it.adding_offsets())), Ok(50));
 }
 
-/// A limit: `journal/bugs/second-given-up-offsets-count.md`
+/// `journal/bugs/second-given-up-offsets-count.md`
 #[test]
-fn the_same_offsets_that_kafkajs_gave_up_twice_count() {
-    assert_eq!(offset_after_two_that_were_given_up([50, 50]), Ok(50));
+#[should_panic(expected = "the given-up offsets count")]
+fn offsets_that_kafkajs_gave_up_twice_give_way_at_a_new_coordinator_too() {
+    let offset = offset_after_two_sets(|cluster, _| cluster.hand_over(cluster.home(), Some(1)));
+    assert!(offset == Ok(-1), "the given-up offsets count");
+}
+
+#[test]
+fn offsets_that_a_proxy_has_kept_do_not_join_the_next_transaction_though_the_aborted_one_had_others() {
+    for opens_late in [false, true] {
+        let cluster = &mut cluster();
+        let (mut producer, left) = (Producer::new(cluster, Explicit), cluster.greet(0));
+        cluster.ask(0, 3, &producer.adding_offsets());
+        cluster.call(left, 3, &producer.committing(40));
+        producer.end(cluster, false).unwrap();
+        cluster.ask(0, 3, &producer.adding_offsets());
+        let over = if opens_late { cluster.connect(0) } else { left };
+        cluster.send(over, 3, &producer.committing(50));
+        cluster.wait(1000);
+        producer.end(cluster, true).unwrap();
+        assert_eq!(cluster.stable_offset(), Ok(-1));
+    }
+}
+
+fn end_in_version(producer: &Producer, cluster: &mut Cluster, over: Client, version: i16) {
+    let end = EndTxnRequest::default().with_transactional_id(id()).with_committed(true);
+    cluster.send(
+        over,
+        version,
+        &end.with_producer_id(producer.me.id.into()).with_producer_epoch(producer.me.epoch),
+    );
+    cluster.wait(1000);
+}
+
+/// In version 1 its client may be KafkaJS, or Sarama under a client id of its own.
+#[test]
+fn an_end_that_is_its_connections_first_request_counts_only_when_it_comes_again() {
+    for version in [1, 3] {
+        let cluster = &mut cluster();
+        let mut producer = Producer::new(cluster, Explicit);
+        producer.write(cluster, 0).unwrap();
+        producer.end(cluster, true).unwrap();
+        producer.write(cluster, 0).unwrap();
+        let over = cluster.connect(0);
+        end_in_version(&producer, cluster, over, version);
+        assert_eq!(cluster.readable(0), (1, true));
+        end_in_version(&producer, cluster, over, version);
+        assert_eq!(cluster.readable(0), (2, false));
+    }
+}
+
+#[test]
+fn kafkajs_commits_with_a_new_connections_first_request_unless_an_earlier_end_may_have_a_copy() {
+    let cluster = &mut cluster();
+    let (mut producer, mut own) = (Producer::new(cluster, Explicit), cluster.connect(0));
+    for (reconnects, readable) in [(false, (1, false)), (true, (2, false)), (true, (2, true))] {
+        cluster.call(own, 1, &producer.adding(vec![0]));
+        producer.write_without_adding(cluster, 0).unwrap();
+        if reconnects {
+            cluster.hang_up(own);
+            own = cluster.connect(0);
+        }
+        end_in_version(&producer, cluster, own, 1);
+        cluster.receive::<EndTxnRequest>(own, 1).unwrap();
+        assert_eq!(cluster.readable(0), readable);
+    }
+}
+
+#[test]
+fn an_addition_that_a_proxy_brings_late_opens_no_transaction() {
+    let cluster = &mut cluster();
+    let mut producer = Producer::new(cluster, Explicit);
+    producer.write(cluster, 0).unwrap();
+    producer.end(cluster, true).unwrap();
+    let late = cluster.connect(0);
+    cluster.call(late, 3, &producer.adding(vec![0]));
+    assert_eq!(cluster.state().as_deref(), Ok("CompleteCommit"));
 }
 
 /// Whether an end counts that comes over an old connection, once the coordinator is back and has the next transaction open.
-fn end_counts_after_a_move_away_and_back(
-    client_id: &'static str,
-    was_used: bool,
-    has_spoken_since: bool,
-) -> bool {
+fn end_counts_after_a_move_away_and_back(client_id: &'static str, was_used: bool, is_repeated: bool) -> bool {
     let cluster = &mut cluster();
     let (mut producer, own) = (Producer::new(cluster, Explicit), cluster.connect(1));
     let greeting = crate::cluster::frame_from(client_id, &ApiVersionsRequest::default(), 0);
@@ -259,39 +365,35 @@ fn end_counts_after_a_move_away_and_back(
     producer.write(cluster, 1).unwrap();
     cluster.hand_over(cluster.home(), Some(1));
     if was_used {
-        cluster.send(own, 1, &producer.adding(vec![0]));
-        cluster.wait(1000);
-        added(&cluster.receive::<AddPartitionsToTxnRequest>(own, 1).unwrap()).unwrap();
+        let mut add = || {
+            cluster.send(own, 1, &producer.adding(vec![0]));
+            cluster.wait(1000);
+            added(&cluster.receive::<AddPartitionsToTxnRequest>(own, 1).unwrap())
+        };
+        add().or_else(|_| add()).unwrap();
     }
     cluster.hand_over(cluster.home(), Some(0));
     producer.end(cluster, true).unwrap();
     producer.write(cluster, 0).unwrap();
     cluster.hand_over(cluster.home(), Some(1));
-    if has_spoken_since {
+    if is_repeated {
         cluster.call(own, 0, &ApiVersionsRequest::default());
+        end_in_version(&producer, cluster, own, 1);
     }
-    let end = EndTxnRequest::default().with_transactional_id(id()).with_committed(true);
-    cluster.send(own, 1, &end.with_producer_id(producer.me.id.into()).with_producer_epoch(producer.me.epoch));
-    cluster.wait(1000);
+    end_in_version(&producer, cluster, own, 1);
     cluster.readable(0) != (0, true)
 }
 
 #[test]
 fn an_end_that_lay_at_a_proxy_while_its_coordinator_moved_away_and_back_ends_no_later_transaction() {
-    assert_eq!(
-        [false, true].map(|spoke| end_counts_after_a_move_away_and_back("sarama", true, spoke)),
-        [false, true]
-    );
+    for was_used in [true, false] {
+        let counts = |is_repeated| end_counts_after_a_move_away_and_back("sarama", was_used, is_repeated);
+        assert_eq!([false, true].map(counts), [false, true]);
+    }
 }
 
 /// A limit: `journal/bugs/late-end-of-kafkajs-outlasts-its-coordinator.md`
 #[test]
 fn one_counts_whose_client_may_be_kafkajs() {
     assert!(end_counts_after_a_move_away_and_back("", true, false));
-}
-
-/// The same limit.
-#[test]
-fn so_does_one_that_is_its_producers_first_request_there() {
-    assert!(end_counts_after_a_move_away_and_back("sarama", false, false));
 }

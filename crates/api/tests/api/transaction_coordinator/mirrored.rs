@@ -18,7 +18,7 @@ fn with_offsets(test: impl Fn(&mut Cluster, Producer)) {
         if producer.flow == Explicit {
             assert_eq!(cluster.ask(0, 3, &producer.adding_offsets()).error_code, 0);
         }
-        let connection = cluster.connect(0);
+        let connection = cluster.greet(0);
         cluster.send(connection, producer.version(), &producer.committing(7));
         cut(cluster, 1);
         let response = cluster.receive::<TxnOffsetCommitRequest>(connection, producer.version()).unwrap();

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use kafka_protocol::ResponseError;
-use kafka_protocol::messages::{ApiKey, ApiVersionsRequest, FindCoordinatorRequest};
+use kafka_protocol::messages::{
+    ApiKey, ApiVersionsRequest, EndTxnRequest, FindCoordinatorRequest, TxnOffsetCommitRequest,
+};
 use kafka_protocol::protocol::Request;
 use shoal_base::BrokerId;
 use tracing::debug;
@@ -21,6 +23,8 @@ pub struct Coordinator {
     pub timeout: Duration,
     /// How often a request is first given up, with its connection, and arrives after its retry.
     pub lateness: f64,
+    /// Its ends and offsets may then come over a connection that opens only with them.
+    pub is_behind_proxy: bool,
     /// How many times the last request was sent.
     pub attempts: u32,
 }
@@ -28,7 +32,15 @@ pub struct Coordinator {
 impl Coordinator {
     pub fn new(sim: &Sim, kind: i8, key: &str) -> Self {
         let find = FindCoordinatorRequest::default().with_key_type(kind).with_key(text(key));
-        Self { sim: sim.clone(), find, connection: None, timeout: secs(3), lateness: 0.0, attempts: 0 }
+        Self {
+            sim: sim.clone(),
+            find,
+            connection: None,
+            timeout: secs(3),
+            lateness: 0.0,
+            is_behind_proxy: false,
+            attempts: 0,
+        }
     }
 
     /// Until an answer is final. `code` finds its error.
@@ -43,7 +55,12 @@ impl Coordinator {
             let mut connection = self.connection().await;
             self.attempts += 1;
             if self.sim.roll(|dice| dice.chance(self.lateness)) {
-                self.sim.send_late(connection, request.clone(), version);
+                if self.is_behind_proxy && [EndTxnRequest::KEY, TxnOffsetCommitRequest::KEY].contains(&R::KEY)
+                {
+                    self.sim.send_through_slow_proxy(connection.broker, request.clone(), version);
+                } else {
+                    self.sim.send_late(connection, request.clone(), version);
+                }
                 continue;
             }
             let answer = connection.call(request, version, self.timeout).await.map_err(Trouble::Lost);
@@ -79,7 +96,7 @@ impl Coordinator {
         Some(answer)
     }
 
-    /// As every real client, it sends nothing else before the broker has answered once.
+    /// As most real clients, it sends nothing else before the broker has answered once.
     pub async fn connection(&mut self) -> Connection {
         while self.connection.is_none() {
             let found = self.sim.insist(&self.find, 3, |answer| answer.error_code == 0).await;
@@ -94,6 +111,21 @@ impl Coordinator {
 }
 
 impl Sim {
+    /// The proxy connects only after a while, and then keeps the socket open.
+    pub(super) fn send_through_slow_proxy<R: Request + 'static>(
+        &self,
+        to: BrokerId,
+        request: R,
+        version: i16,
+    ) {
+        let delay = self.roll(|dice| dice.span(ms(1), secs(5)));
+        self.world().tally.add("transactions: requests whose connections open late", 1);
+        self.spawn(async move |sim| {
+            sim.sleep(delay).await;
+            _ = sim.connect(to).call(&request, version, secs(5)).await;
+        });
+    }
+
     /// Half of the time the socket stays open, as behind a proxy.
     pub(super) fn send_late<R: Request + 'static>(
         &self,

@@ -83,6 +83,7 @@ impl TransactionalProducer {
     pub fn set_network(&mut self, request_timeout: Duration, lateness: f64) {
         for coordinator in [&mut self.coordinator, &mut self.group] {
             (coordinator.timeout, coordinator.lateness) = (request_timeout, lateness);
+            coordinator.is_behind_proxy = self.writer.habit == Habit::NumbersOn;
         }
         (self.writer.request_timeout, self.writer.lateness) = (request_timeout, lateness);
     }
@@ -371,7 +372,11 @@ impl TransactionalProducer {
             (it.producer_id, it.producer_epoch) = (self.me().id.into(), self.me().epoch);
         });
         self.sim.world().give_cue(Cue::WriteSent);
-        let version = if self.flow == Flow::Implicit { 5 } else { 1 };
+        let version = match self.flow {
+            Flow::Implicit => 5,
+            Flow::Explicit if self.writer.habit == Habit::NumbersOn => 3,
+            Flow::Explicit => 1,
+        };
         let answer = self.coordinator.call(&request, version, |it| it.error_code).await?;
         if self.flow == Flow::Implicit {
             self.go_on_as(answer.producer_id.0, answer.producer_epoch);

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
+use kafka_protocol::ResponseError;
 use kafka_protocol::messages::{ProduceRequest, TransactionalId};
 use shoal_base::{ProducerEpoch, Sequence};
 use shoal_records::{BatchBuilder, Codec};
@@ -15,9 +16,11 @@ use crate::clients::routing::Route;
 use crate::clients::samples::{add, of};
 use crate::clients::{outcome, text};
 use crate::world::Cue;
-use crate::{Lost, Sim, TopicPartition, Trouble, secs};
+use crate::{Lost, Sim, TopicPartition, Trouble, ms, secs};
 
-/// All of them use the sequences of batches that have timed out again.
+const ASKED_AGAIN: Trouble = Trouble::Refused(ResponseError::NotEnoughReplicas);
+
+/// All but the last use the sequences of batches that have timed out again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Habit {
     None,
@@ -26,6 +29,8 @@ pub enum Habit {
     /// As KafkaJS, it has one request in flight. If that fails, it uses all its sequences again, even those that were
     /// acknowledged, and keeps its epoch.
     SequenceReset,
+    /// As Sarama behind a proxy, it goes on to the next sequence, and what it has given up may come over a connection that opens late.
+    NumbersOn,
 }
 
 /// A record of each key for each partition.
@@ -111,7 +116,7 @@ impl Writer {
             let Err(trouble) = self.deliver(&mut unacknowledged).await else { continue };
             if self.habit == Habit::SequenceReset {
                 self.sequences = before;
-            } else if matches!(trouble, Trouble::Lost(_)) {
+            } else if self.habit != Habit::NumbersOn && matches!(trouble, Trouble::Lost(_)) {
                 unacknowledged
                     .into_iter()
                     .for_each(|it| *self.sequences.entry(it.partition).or_default() -= 1);
@@ -160,11 +165,24 @@ impl Writer {
         let (sim, until) = (self.sim.clone(), self.sim.now() + self.delivery_timeout);
         while let Some(first) = unacknowledged.first() {
             let via = self.route_to(&first.partition);
+            if self.habit == Habit::NumbersOn
+                && sim.roll(|dice| dice.chance(self.lateness))
+                && let Some(leader) = sim.leader_of(&first.partition)
+            {
+                sim.send_through_slow_proxy(leader, request_of(&self.id, &unacknowledged[..1]), self.version);
+                self.hang_up(&via);
+                return Err(Lost::TimedOut.into());
+            }
             let attempt =
                 sim.timeout(until.saturating_sub(sim.now()), self.attempt(&via, unacknowledged)).await;
             debug!("{} writing by way of {via}: {attempt:?}", *self.id);
             let trouble = match attempt {
                 Some(Ok(())) => continue,
+                // Only a repeat over the same connection counts.
+                Some(Err(ASKED_AGAIN)) => {
+                    sim.sleep(ms(10)).await;
+                    continue;
+                }
                 Some(Err(trouble @ Trouble::Refused(error))) if !error.is_retriable() => Some(trouble),
                 Some(Err(_)) => None,
                 None => Some(Lost::TimedOut.into()),
@@ -221,7 +239,7 @@ impl Writer {
         }
         sim.world().give_cue(Cue::WriteSent);
         let mut refusal = Ok(());
-        for batches in requests() {
+        for (at, batches) in requests().enumerate() {
             let answer = connection.receive::<ProduceRequest>(self.request_timeout).await?;
             for (batch, answer) in
                 batches.iter().zip(answer.responses.iter().flat_map(|it| &it.partition_responses))
@@ -237,6 +255,11 @@ impl Writer {
                 }
             }
             let is_final = matches!(refusal, Err(Trouble::Refused(error)) if !error.is_retriable());
+            if refusal == Err(ASKED_AGAIN) && self.habit != Habit::InfersSuccess {
+                for _ in requests().skip(at + 1) {
+                    connection.receive::<ProduceRequest>(self.request_timeout).await?;
+                }
+            }
             if is_final || self.habit != Habit::InfersSuccess {
                 refusal?;
             }
