@@ -166,7 +166,8 @@ class ByHand:
         )
 
     def connect(self):
-        return client.login(connect(1), self.user, PASSWORD) if self.user else connect(1)
+        client.call(link := connect(1), frame(18, 0, b""))
+        return client.login(link, self.user, PASSWORD) if self.user else link
 
     def call(self, api, version, body):
         return client.call(self.link, frame(api, version, body))
@@ -177,7 +178,9 @@ class ByHand:
 
     def write(self, value, attributes=TRANSACTIONAL, key=None):
         records = batch_of([(key, value)], producer=(*self.producer, self.sequence), attributes=attributes)
-        error = self.call(0, 3, string(self.name) + pack("hi", -1, 5000) + about("t", blob(records))).partition("h")
+        request = string(self.name) + pack("hi", -1, 5000) + about("t", blob(records))
+        if (error := self.call(0, 3, request).partition("h")) == 19:  # The first write after an abort must come twice.
+            error = self.call(0, 3, request).partition("h")
         self.sequence += not error
         return error
 

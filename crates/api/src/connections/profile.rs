@@ -170,12 +170,17 @@ impl ClientProfile {
         self.has_named_software || !self.has_asked_for_versions
     }
 
-    /// Whether a transactional batch has the bytes that KafkaJS would send, with any time-out but Sarama's. KafkaJS gives its
-    /// next batch the sequence of one that it has given up, so the log refuses one of the two.
+    /// Whether a transactional batch has the bytes that KafkaJS would send, with any time-out but Sarama's.
     pub fn has_rewinding_signature(version: i16, timeout: Duration, batch: BatchHeader<'_>) -> bool {
         version == PRODUCE_OF_KAFKAJS
             && batch.leader_epoch() == LeaderEpoch(0)
             && timeout != TIMEOUT_OF_SARAMA
+    }
+
+    /// Librdkafka and KafkaJS give their next batch the sequence of one that they have given up, so the log refuses one of the
+    /// two. Neither bears a needless refusal: an abort of the first then hangs, and the second leaves records out of its retry.
+    pub fn reuses_given_up_sequences(self, has_rewinding_signature: bool) -> bool {
+        self.is_librdkafka || has_rewinding_signature && self.may_rewind_sequences()
     }
 
     /// Sarama 1.45 asks for the versions alongside its first request, if at all.

@@ -422,7 +422,7 @@ impl Entry {
             connection: to.connection,
             opened: connections.fence(to.connection).map_or(Moment::START, |it| it.opened.at),
             may_reuse_sequences: client.may_reuse_sequences(),
-            must_repeat_after_abort: !(has_rewinding_signature && client.may_rewind_sequences()),
+            must_repeat_after_abort: !client.reuses_given_up_sequences(has_rewinding_signature),
             retries_in_rounds: client.retries_in_rounds(),
             owed: self.owed_key(to, connections),
         });

@@ -74,7 +74,11 @@ impl Api {
             Some(doubt) if doubt.looks_late && may_mean_another && client.repeats_after_close(version) => {
                 Passage::Closed
             }
-            _ if may_precede_opening && self.may_be_copy(image, to, step, sender) => {
+            // The last arm asks for the repeat of such a client's request over an old connection.
+            _ if may_precede_opening
+                && !(is_connection_old && client.repeats_steps(version))
+                && self.may_be_copy(image, to, step, sender) =>
+            {
                 mark!("api: a connection's first request about a transaction must come again");
                 Passage::Repeated
             }
