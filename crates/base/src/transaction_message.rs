@@ -171,6 +171,8 @@ pub enum About {
     Overdue,
     /// In place of `Verify` or `Add`, before a group's offsets in mirrored topics are kept. Those need a cut, which needs cluster version 12.
     MirroredOffsets { id: String, adds: bool, group: String, topics: Vec<TopicId> },
+    /// As `Overdue`, but it keeps a full disk from being freed, and is to time out now. Since cluster version 13.
+    Obstructs,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

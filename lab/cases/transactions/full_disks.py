@@ -3,6 +3,7 @@
 import os
 import time
 
+from confluent_kafka import KafkaException
 from shoal_rig.codec import batch
 from shoal_rig.shell import until
 from support.commands import do
@@ -12,7 +13,7 @@ from support.stock_clients import everything, servers
 from support.transactions import begin, producer
 
 
-@case(fails="committed together, and a reader gets")
+@case
 def full_disks_tear_a_confirmed_commit(cluster):
     """The disks fill behind an open transaction. Retention is shortened, as the runbook says, and put back. The control does not fill."""
     small_disks(cluster, 3, 150), cluster.grow(3), cluster.create("u")
@@ -26,8 +27,14 @@ def full_disks_tear_a_confirmed_commit(cluster):
     time.sleep(5), do(cluster, "topic set t retention.ms=1000"), time.sleep(15)
     assert until(90, lambda: time.sleep(1) or cluster.write("t", batch(b"k", b"v"))), "no write is taken"
     do(cluster, "topic set t retention.ms=7d"), time.sleep(2)
-    writer.produce("u", "credit", partition=0), writer.commit_transaction(30), time.sleep(2)
+    try:
+        writer.produce("u", "credit", partition=0), writer.commit_transaction(30)
+        outcome, whole = "committed", ["debit", "credit"]
+    except KafkaException:
+        assert FAULT, "the commit fails with room on the disks"
+        outcome, whole = "refused", []
+    time.sleep(2)
     got = [
         it[2].decode() for topic in "tu" for it in everything(servers(cluster), topic).values() if len(it[2]) in (5, 6)
     ]
-    return got != ["debit", "credit"] and f"debit and credit were committed together, and a reader gets {got}"
+    return got != whole and f"debit and credit were {outcome} together, and a reader gets {got}"

@@ -1,4 +1,4 @@
-"""Limits: requests of the explicit flow that a proxy keeps, over an open socket, until the next transaction."""
+"""Requests of the explicit flow that a proxy keeps, over an open socket, until the next transaction."""
 
 import os
 import subprocess
@@ -67,8 +67,8 @@ def offset_after_two_time_outs(cluster, is_made_anew):
 
 @case
 def second_given_up_offsets_count(cluster):
-    """The second passes for a live client's repeat."""
-    return (offset := offset_after_two_time_outs(cluster, False)) != 100 and f"the offset is {offset}"
+    """The second passes for a live client's repeat, and must give way to the client's own."""
+    return (offset := offset_after_two_time_outs(cluster, False)) != 1 and f"the offset is {offset}"
 
 
 @case
@@ -79,7 +79,7 @@ def given_up_offsets_of_a_replaced_producer_do_not_count(cluster):
 
 @case
 def late_end_after_a_move_away_and_back(cluster):
-    """Raw requests in KafkaJS's versions. A commit is repeated at another coordinator, which then hands its job back. The first
+    """A limit. Raw requests in KafkaJS's versions. A commit is repeated at another coordinator, which then hands its job back. The first
     request arrives amid the next transaction, and commits that."""
     cluster.grow(3), place(cluster, "t", [1, 2, 3])
     old = connect(home := coordinator(cluster, "x", 1), timeout=60)
@@ -111,5 +111,6 @@ def late_end_after_a_move_away_and_back(cluster):
     write(new, b"meant-to-abort", 1), move(home)
     late = end(old, True)
     time.sleep(1)
-    outcome = late, end(connect(home), False), cluster.read("t")
+    call(own := connect(home), frame(18, 0, b""))
+    outcome = late, end(own, False), cluster.read("t")
     return outcome != (0, 48, ["first", "meant-to-abort"]) and f"the late commit, the abort and a reader get {outcome}"

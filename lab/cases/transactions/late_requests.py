@@ -1,11 +1,13 @@
 """Writes and ends that their producer has given up, and that arrive in its next transaction."""
 
+import os
 import re
 import shutil
 import subprocess
 import sys
 import time
 
+from confluent_kafka import Consumer, TopicPartition
 from shoal_rig.client import call
 from shoal_rig.codec import TRANSACTIONAL, about, batch_of, blob, pack, string
 from shoal_rig.network import Switch, tunnel
@@ -15,7 +17,7 @@ from support.paths import STOCK_PROGRAMS, TARGET, TRANSACTION_PROGRAMS
 from support.placement import place
 from support.proxy import spawn
 from support.rig import FAULT, case, connect, frame, host
-from support.stock_clients import build_go
+from support.stock_clients import build_go, servers
 
 
 def by_hand(cluster):
@@ -38,7 +40,7 @@ def by_hand(cluster):
     return home, add, write, end
 
 
-@case
+@case(ci=True)
 def raw_late_write_joins_the_next_transaction(cluster):
     """Raw requests. An aborted transaction's write lies in an open socket, and arrives in the next transaction."""
     _, add, write, end = by_hand(cluster)
@@ -52,7 +54,7 @@ def raw_late_write_joins_the_next_transaction(cluster):
     return "of-the-aborted" in (got := cluster.read("t")) and f"the answers are {answers}, and a reader gets {got}"
 
 
-@case
+@case(ci=True)
 def raw_late_end_commits_the_next_transaction(cluster):
     """Raw requests. A given-up copy of a commit arrives over a connection that a proxy opens late, amid the next transaction."""
     home, add, write, end = by_hand(cluster)
@@ -70,12 +72,20 @@ def sarama(cluster):
     return [build_go(cluster, (TRANSACTION_PROGRAMS / "steps.go").read_text())]
 
 
+def older_sarama(cluster):
+    """Release 1.45, which has no handshake."""
+    shutil.copy(TRANSACTION_PROGRAMS / "steps.go", source := cluster.folder / "main.go")
+    program = cluster.folder / "steps"
+    subprocess.run(["go", "build", "-o", program, source], cwd=STOCK_PROGRAMS / "traced", check=True)
+    return [program]
+
+
 def kafka_python():
     assert (library := TARGET / "kafka-python-3").is_dir(), "run `cargo xtask fetch` first"
     return ["env", f"PYTHONPATH={library}", sys.executable, TRANSACTION_PROGRAMS / "steps.py"]
 
 
-def stepped(cluster, command, seed):
+def stepped(cluster, command, seed, first=()):
     """Starts a producer, and gives a function for its steps. Its coordinator is broker 2, and broker 1 leads t and u."""
     place(cluster, "t", [1, 2, 3]), place(cluster, "u", [1, 2, 3])
     name = next(it for it in map("p{}".format, range(99)) if coordinator(cluster, it, 1) == 2)
@@ -88,7 +98,7 @@ def stepped(cluster, command, seed):
         assert may_fail or set(answers) == {"ok"}, f"{lines} give {answers}"
         return answers[-1]
 
-    steps("begin", "send t first", "outcome", "commit")
+    steps(*first, "begin", "send t first", "outcome", "commit")
     return steps
 
 
@@ -155,15 +165,13 @@ def kafka_pythons_aborted_write_is_committed(cluster):
 def late_abort_through_haproxy_tears_a_confirmed_commit(cluster):
     """The guide's HAProxy is reloaded. Sarama 1.45's new connection stalls for 3 s, with an abort in it. The control ends the stall sooner."""
     far_clients(cluster)
-    program, settings = cluster.folder / "steps", cluster.folder / "haproxy.cfg"
-    shutil.copy(TRANSACTION_PROGRAMS / "steps.go", source := cluster.folder / "main.go")
-    subprocess.run(["go", "build", "-o", program, source], cwd=STOCK_PROGRAMS / "traced", check=True)
+    older, settings = older_sarama(cluster), cluster.folder / "haproxy.cfg"
     sh(f"{TARGET.parent}/deploy/haproxy-config {' '.join(f'{it}={host(it)}' for it in (1, 2, 3))} > {settings}")
     line, log = [*cluster.inside(4).split(), "haproxy", "-f", settings], (cluster.folder / "haproxy.log").open("w")
     proxy = subprocess.Popen(line, stderr=log)
     cluster.flags = {it: f"--advertise {host(4)}:{19000 + it}" for it in (1, 2, 3)}
     cluster.grow(3)
-    steps = stepped(cluster, [program], f"{host(4)}:9092")
+    steps = stepped(cluster, older, f"{host(4)}:9092")
     steps("begin", "send t unwanted", "outcome")
     subprocess.Popen([*line, "-sf", str(proxy.pid)], stderr=log), proxy.wait(10), time.sleep(1)
 
@@ -188,3 +196,50 @@ def late_abort_through_haproxy_tears_a_confirmed_commit(cluster):
         got != ["first", "debit", "credit"]
         and f"debit and credit were confirmed and committed together, and a reader gets {got}"
     )
+
+
+def go_on_after_aborts(cluster, command, first=(), has_offsets=True):
+    """Every other transaction aborts, so each of the others is asked to repeat its first writes and its offsets."""
+    cluster.grow(3)
+    steps, began = stepped(cluster, command, f"{host(3)}:9092", first), time.monotonic()
+    for number in range(10):
+        steps("begin", f"send t {number}a", f"send t {number}b", f"send u {number}", *["outcome"] * 3)
+        steps(f"offset g t {number}", "commit" if number % 2 else "abort")
+    os.environ.get("SHOW") and print(f"ten transactions took {time.monotonic() - began:.1f} s", file=sys.stderr)
+    time.sleep(1)
+    offset = Consumer(servers(cluster) | {"group.id": "g"}).committed([TopicPartition("t", 0)], 30)[0].offset
+    got = cluster.read("t"), cluster.read("u"), offset if has_offsets else 9
+    due = ["first", *(f"{n}{it}" for n in "13579" for it in "ab")], list("13579"), 9
+    return got != due and f"the readers and the group have {got}"
+
+
+@case
+def sarama_goes_on_after_aborts(cluster):
+    """X6. What is asked of a client after an abort fails none of its transactions."""
+    return go_on_after_aborts(cluster, sarama(cluster))
+
+
+@case
+def older_sarama_goes_on_after_aborts(cluster):
+    """X6. Likewise, without a handshake."""
+    return go_on_after_aborts(cluster, older_sarama(cluster))
+
+
+@case
+def kafka_python_goes_on_after_aborts(cluster):
+    """X6. Likewise."""
+    return go_on_after_aborts(cluster, kafka_python())
+
+
+@case
+def franz_go_goes_on_after_aborts(cluster):
+    """X6. Likewise, held to the explicit flow."""
+    program = build_go(cluster, (TRANSACTION_PROGRAMS / "franz_steps.go").read_text())
+    return go_on_after_aborts(cluster, [program], has_offsets=False)
+
+
+@case
+def java_3_goes_on_after_aborts(cluster):
+    """X6. Likewise."""
+    java = f"java -XX:-UsePerfData -cp '{TARGET}/kafka-3.9.1/*' {TRANSACTION_PROGRAMS}/Steps.java"
+    return go_on_after_aborts(cluster, ["sh", "-c", f"exec {java} bootstrap.servers=$0 transactional.id=$1"], ["init"])

@@ -129,7 +129,7 @@ def late_offsets_join_the_next_transaction(cluster):
         FAULT and old.sendall(offsets("t", 50))
     assert writer.end(False) == 0 and add_group()
     sh("nft delete table ip late"), time.sleep(3)
-    reply = call(connect(1), offsets("u", 7))
+    reply = call(writer.connect(), offsets("u", 7))
     assert (reply.take("i") or reply.partition("h")) == 0 and writer.end(True) == 0
     assert until(10, lambda: committed_in("u") == 7)
     return committed_in("t") != -1 and f"the aborted transaction's offset {committed_in('t')} is committed"

@@ -53,6 +53,16 @@ fn tell_if(
 impl Leader {
     pub fn append_marker(&mut self, cx: &mut Context, marker: Marker, waiter: Waiter) -> Result<(), Refusal> {
         let batch = marker_batch(marker, cx.disk.store.timekeeper().time(cx.now).unix_ms);
+        // It is decided, and an operator wants its room, without which not all replicas may store the marker.
+        if cx
+            .log(self.id)
+            .transactions()
+            .open()
+            .get(&marker.producer.id)
+            .is_some_and(|it| it.first < self.shortened_at)
+        {
+            cx.disk.store.stop_sparing(self.id, marker.producer.id);
+        }
         let outcome = cx.may_take(self.id, batch.len()).and_then(|()| {
             // They would open another transaction, about which nobody has asked the coordinator.
             self.writes.give_up_doubted_of(cx, marker.producer.id);

@@ -15,6 +15,8 @@ pub struct Leading<'a> {
     pub elected_at: Moment,
     pub epoch_start: Offset,
     pub high_watermark: Offset,
+    /// The open transactions that begin before this keep an operator from freeing full disks. Only their coordinators can end them.
+    pub obstructed_until: Offset,
     pub log: &'a Log,
 }
 
@@ -99,6 +101,7 @@ impl Replicas {
                     epoch,
                     epoch_start,
                     elected_at: leader.elected_at,
+                    obstructed_until: leader.obstructed_until,
                     high_watermark: log.committed(),
                     log,
                 })

@@ -249,6 +249,11 @@ impl Shard {
     ) {
         let (ruling, is_durable) = match about {
             About::Overdue => (self.rule_on_overdue(world, producer, partition), false),
+            About::Obstructs => {
+                let ruling = self.rule_on_overdue(world, producer, partition);
+                self.hasten_time_out(world, producer, partition);
+                (ruling, false)
+            }
             About::Verify(name) | About::Add(name) | About::MirroredOffsets { id: name, .. } => {
                 let permitted = self.change(world, name, |Entry { state, .. }, cx| {
                     match about {
@@ -310,6 +315,17 @@ impl Shard {
             Ok(true) | Err(Refusal::Loading) => Ruling::Pending,
             _ => Ruling::NotOpen,
         }
+    }
+
+    /// A marker that the partition lacks is of the transaction that its leader means.
+    fn hasten_time_out(&mut self, world: &mut World, producer: ProducerEpoch, partition: PartitionId) {
+        let Some(name) = self.by_producer.get(&producer.id).cloned() else { return };
+        self.visit(world, &name, |Entry { state, lapses, .. }, world| {
+            if state.verify(producer, partition).is_ok() && state.markers_for(partition).next().is_none() {
+                tracing::warn!("the transaction of {name:?} keeps retention from freeing a full disk, so it times out now");
+                *lapses = world.now.at.min(*lapses);
+            }
+        });
     }
 
     pub fn handle_marked(&mut self, world: &mut World, partition: PartitionId, marker: Marker) {

@@ -227,6 +227,32 @@ fn on_full_disks_retention_waits_until_the_transaction_is_aborted_but_not_for_it
     }
 }
 
+/// `journal/bugs/full-disks-tear-a-confirmed-commit.md`
+#[test]
+fn a_retention_that_is_shortened_on_full_disks_passes_a_transaction_only_once_that_is_decided() {
+    for commits_first in [false, true] {
+        let setup = Setup { storage: Default::default(), ..Setup::of(3) };
+        let bytes_left = setup.storage.margin() - 1;
+        script(setup, async move |sim| {
+            let brokers = sim.brokers();
+            let partitions = [sim.create_partition_with("t", &brokers, &[("retention.ms", "600000")]).await];
+            sim.dedicate_to_transactions(&partitions[0], Cleanup::Delete);
+            let mut producer = producer(sim, Flow::Implicit, secs(300)).await;
+            write(&mut producer, &partitions).await;
+            brokers.iter().for_each(|&it| sim.fill_disk(it, Drive::Logs, bytes_left));
+            let is_full = |&it: &BrokerId| sim.image().broker_state(it) == Some(BrokerState::Full);
+            sim.expect(secs(30), "all are full", || brokers.iter().all(is_full)).await;
+            if commits_first {
+                producer.commit().await.unwrap();
+            }
+            sim.configure_topic("t", &[("retention.ms", "500".into())]).await;
+            let start = || sim.log_of(brokers[0], &partitions[0]).unwrap().start;
+            sim.expect(secs(30), "it goes long before the time-out", || start() > 0).await;
+            assert!(commits_first || producer.commit().await.is_err(), "it commits without its record");
+        });
+    }
+}
+
 #[test]
 fn a_coordinator_aborts_a_transaction_in_the_margin_of_full_disks() {
     // The margin of a real broker.

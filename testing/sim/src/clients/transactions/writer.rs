@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use kafka_protocol::ResponseError;
 use kafka_protocol::messages::{ProduceRequest, TransactionalId};
 use shoal_base::{ProducerEpoch, Sequence};
 use shoal_records::{BatchBuilder, Codec};
@@ -18,7 +17,8 @@ use crate::clients::{outcome, text};
 use crate::world::Cue;
 use crate::{Lost, Sim, TopicPartition, Trouble, ms, secs};
 
-const ASKED_AGAIN: Trouble = Trouble::Refused(ResponseError::NotEnoughReplicas);
+/// In the message of the one refusal after which it keeps its connection.
+const ASKED_AGAIN: &str = "may be a late one";
 
 /// All but the last use the sequences of batches that have timed out again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -178,11 +178,6 @@ impl Writer {
             debug!("{} writing by way of {via}: {attempt:?}", *self.id);
             let trouble = match attempt {
                 Some(Ok(())) => continue,
-                // Only a repeat over the same connection counts.
-                Some(Err(ASKED_AGAIN)) => {
-                    sim.sleep(ms(10)).await;
-                    continue;
-                }
                 Some(Err(trouble @ Trouble::Refused(error))) if !error.is_retriable() => Some(trouble),
                 Some(Err(_)) => None,
                 None => Some(Lost::TimedOut.into()),
@@ -238,7 +233,7 @@ impl Writer {
             }
         }
         sim.world().give_cue(Cue::WriteSent);
-        let mut refusal = Ok(());
+        let (mut refusal, mut is_asked_again) = (Ok(()), false);
         for (at, batches) in requests().enumerate() {
             let answer = connection.receive::<ProduceRequest>(self.request_timeout).await?;
             for (batch, answer) in
@@ -248,6 +243,9 @@ impl Writer {
                     .inspect_err(|it| debug!("record {} of {}: {it:?}", batch.number, batch.partition))
                 {
                     Ok(()) => acknowledge(sim, batch, answer.base_offset, unacknowledged),
+                    Err(_) if answer.error_message.as_ref().is_some_and(|it| it.contains(ASKED_AGAIN)) => {
+                        is_asked_again = true
+                    }
                     Err(Trouble::Refused(error)) if !error.is_retriable() => {
                         refusal = Err(Trouble::Refused(error))
                     }
@@ -255,10 +253,12 @@ impl Writer {
                 }
             }
             let is_final = matches!(refusal, Err(Trouble::Refused(error)) if !error.is_retriable());
-            if refusal == Err(ASKED_AGAIN) && self.habit != Habit::InfersSuccess {
+            if is_asked_again && !is_final {
                 for _ in requests().skip(at + 1) {
                     connection.receive::<ProduceRequest>(self.request_timeout).await?;
                 }
+                sim.sleep(ms(10)).await;
+                return Ok(());
             }
             if is_final || self.habit != Habit::InfersSuccess {
                 refusal?;
