@@ -87,6 +87,36 @@ impl Change {
         }
     }
 
+    /// Whether it alters what the log has derived from its batches, in a way that the adoption of a transfer which began before
+    /// would undo. An adoption goes by the log's high watermark and start, and is itself the transfer's.
+    pub fn alters_derived(&self) -> bool {
+        match self {
+            Self::Append { .. }
+            | Self::Truncate { .. }
+            | Self::Restart { .. }
+            | Self::RestartWith { .. }
+            | Self::Remove
+            | Self::Purged(_)
+            | Self::Transactions(..)
+            | Self::Checksums(_) => true,
+            Self::Adopt(_)
+            | Self::AdoptWith(..)
+            | Self::AdoptKeyed(..)
+            | Self::Commit(_)
+            | Self::RaiseStart(_)
+            | Self::Promise(_)
+            | Self::Stamp(_)
+            | Self::Label(_)
+            | Self::Match(_)
+            | Self::Uptime(_)
+            | Self::Expect(_)
+            | Self::Provenance(_)
+            | Self::TierStart(_)
+            | Self::UntieredStart(_)
+            | Self::Skips(_) => false,
+        }
+    }
+
     /// The store's uptime was at least this when the change was made.
     pub fn uptime_ms(&self) -> u64 {
         match self {

@@ -30,7 +30,7 @@ def accounts(cluster):
     return {key.decode(): value.decode() for _, (_, key, value, _) in found if key.startswith(b"account")}
 
 
-@case(fails="and now reads")
+@case
 def rebuilt_copy_compacts_a_committed_record_away(cluster):
     """X1, P114. A commit's marker is given up, and its producer's next transaction aborted. A copy is rebuilt, and leads."""
     cluster.segment(3), cluster.grow(3)

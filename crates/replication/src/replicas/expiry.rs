@@ -1,7 +1,7 @@
 //! Has the controller confirm [what has expired](crate::expiry), and then lets it go.
 
 use shoal_base::{ClusterTime, Now, PartitionId};
-use shoal_metadata::Request;
+use shoal_metadata::{ReplicaState, Request};
 use shoal_storage::Expiry;
 
 use super::Replicas;
@@ -48,6 +48,11 @@ impl Replicas {
                 uncommitted_before.into_iter().for_each(|offset| leader.skip_uncommitted_tail(cx, offset));
             }
             if let Some(offset) = compact_before {
+                if cx.image.partition(id).is_some_and(|it| {
+                    it.replica(cx.me.id).is_some_and(|it| it.replica_state == ReplicaState::Trusted)
+                }) {
+                    cx.disk.store.rely_on_outcomes(id);
+                }
                 cx.disk.store.compact_before(id, offset, cx.image.skips(id));
             }
         }

@@ -27,6 +27,8 @@ pub(crate) struct Plan {
     pub pinned: Vec<Offset>,
     /// Their records replace nothing, and go.
     pub aborted: AbortedBatches,
+    /// How often the log had been told other outcomes when it listed those.
+    pub corrections: u64,
     /// Any batch here may be one of those too, of a producer that this replica has evicted.
     pub evicted: Range<Offset>,
     /// Records that have been given up replace nothing, since the other copies do not have them.

@@ -51,7 +51,6 @@ impl Cleaning {
             &mut self.clean_before,
             &mut self.purge_before,
             &mut self.purged,
-            &mut self.gaps_before,
         ]) {
             *offset = to.min(*offset);
         }
@@ -315,7 +314,9 @@ impl Log {
         let ripe = self.ripe_segments(&retention, time);
         let inputs = &ripe[..ripe.partition_point(|segment| segment.end <= until)];
         let is_any_young = inputs.iter().any(|input| !self.may_replace(input, &retention, time));
-        (!inputs.is_empty() && self.generation().knows(&skips)).then(|| Plan {
+        let awaits_correction = self.awaits_correction(&skips);
+        mark!("storage: a pass waits until the log is told of its transactions", if awaits_correction);
+        (!inputs.is_empty() && self.generation().knows(&skips) && !awaits_correction).then(|| Plan {
             note_before: self.owed_until().filter(|_| is_any_young || !retention.compact),
             inputs: inputs.to_vec(),
             done: Vec::new(),
@@ -324,6 +325,7 @@ impl Log {
             horizon: self.state.cleaning.purge_before,
             pinned: self.pinned_batches(),
             aborted: AbortedBatches::of(self.aborted_within(self.start()..until)),
+            corrections: self.corrections.count,
             evicted: self.state.producers.evicted_offsets(),
             skips,
             segment_bytes: retention.segment_bytes,
@@ -435,12 +437,19 @@ impl Log {
         !self.is_damaged()
             && !self.is_outdated()
             && (plan.keeps_all || is_compacted && self.generation().knows(&plan.skips) && is_rest_as_left())
+            && self.has_outcomes_of(plan)
             && plan.horizon <= self.state.cleaning.purge_before
             && held.iter().take(plan.inputs.len()).map(extent).eq(plan.inputs.iter().map(extent))
     }
 
+    /// Its inputs were stable, so no later batch has a say in what was aborted among them.
+    fn has_outcomes_of(&self, plan: &Plan) -> bool {
+        plan.keeps_all || plan.corrections == self.corrections.count
+    }
+
     /// Swaps in a pass, or a part of one. Returns the outputs that the log's start has passed meanwhile.
     pub(crate) fn finish_pass(&mut self, pass: &Pass) -> Vec<Segment> {
+        assert!(self.has_outcomes_of(&pass.plan), "a pass has judged by outcomes that were corrected since");
         let State { segments, start, cleaning, .. } = &mut self.state;
         let closed = pass.outputs.iter().map(|output| output.closed());
         let (useful, useless): (Vec<_>, _) = closed.partition(|output| output.end > *start);

@@ -4,6 +4,7 @@ mod ages;
 mod arrivals;
 mod cleaning;
 mod damage;
+mod derived;
 mod epochs;
 mod evicted;
 mod fingerprint;
@@ -30,6 +31,7 @@ use self::arrivals::Arrivals;
 use self::cleaning::Cleaning;
 pub(crate) use self::cleaning::{Compacted, Need};
 use self::damage::Damage;
+use self::derived::Corrections;
 use self::epochs::Epochs;
 pub use self::epochs::{EpochEntry, History, Parting};
 pub use self::fingerprint::Fingerprint;
@@ -82,6 +84,7 @@ pub struct Log {
     copied_clean: Offset,
     /// Where the open transactions begin for which a leader's retention does not wait.
     pub(crate) unspared: Vec<Offset>,
+    corrections: Corrections,
     announced: Announced,
     trimming: Trimming,
     damage: Damage,
@@ -449,7 +452,7 @@ impl Log {
                 Vec::new()
             }
             Change::Transactions(theirs, purged) => {
-                self.correct_transactions(theirs, *purged);
+                self.take_correction(theirs, *purged);
                 Vec::new()
             }
             Change::Adopt(transferred) => {
@@ -492,8 +495,8 @@ impl Log {
             header.leader_epoch(),
             header.base_offset()..header.end_offset(),
         );
-        note_batch(&mut state.producers, &mut state.cleaning.gaps_before, header, state.end, state.committed);
-        state.transactions.note(batch, state.cleaning.purged);
+        let (end, committed) = (state.end, state.committed);
+        state.derived().note(batch, end, committed);
         state.end = header.end_offset();
         state.arrivals.note(state.end, arrived);
         self.announced.forget_arrivals_until(state.end);
@@ -508,8 +511,8 @@ impl Log {
         state.arrivals.truncate(to);
         state.cleaning.truncate(to);
         (self.asked_clean, self.copied_clean) = (self.asked_clean.min(to), self.copied_clean.min(to));
-        state.producers.truncate(to);
-        state.transactions.truncate(to);
+        state.derived().truncate(to);
+        self.corrections.told_until = self.corrections.told_until.min(to);
         self.tail.truncate(to);
         let kept = state.segments.partition_point(|segment| segment.base.max(state.start) < to);
         let useless = state.segments.split_off(kept);
@@ -537,7 +540,7 @@ impl Log {
             empty.epochs.note(0..start - 1, epoch, start - 1..start);
         }
         (self.tail, self.asked_clean, self.copied_clean) = (Tail::starting_at(start), 0, 0);
-        self.logged_commit = start;
+        (self.logged_commit, self.corrections.told_until) = (start, 0);
         std::mem::replace(&mut self.state, empty).segments
     }
 
@@ -599,23 +602,5 @@ impl Log {
 
     pub(crate) fn restore_keys(&mut self, keys: &SealKeys) {
         keys.restore(&mut self.state.segments);
-    }
-}
-
-/// Takes note of a batch's producer, and of the gaps that compaction has left in it and since `end`.
-fn note_batch(
-    producers: &mut Producers,
-    gaps_before: &mut Offset,
-    header: BatchHeader<'_>,
-    end: Offset,
-    committed: Offset,
-) {
-    if header.base_offset() > end {
-        *gaps_before = header.base_offset();
-    }
-    producers.note(header, committed, *gaps_before);
-    // A first batch may lack the records before the start, which is no gap.
-    if Offset::from(header.record_count()) < header.end_offset() - header.base_offset().max(end) {
-        *gaps_before = header.end_offset();
     }
 }

@@ -146,6 +146,12 @@ impl Transactions {
         marker.number > self.last_number(marker.producer.id) && !self.fences(marker.producer)
     }
 
+    /// Whether a pass would judge each batch as it would by the other.
+    pub(super) fn has_outcomes_of(&self, other: &Self) -> bool {
+        let extent = |it: &Aborted| (it.producer, it.first, it.marker);
+        self.open == other.open && self.aborted.iter().map(extent).eq(other.aborted.iter().map(extent))
+    }
+
     pub fn aborted_count(&self) -> usize {
         self.aborted.len()
     }

@@ -3,12 +3,13 @@
 use serde::{Deserialize, Serialize};
 use shoal_base::{Batch, Offset};
 
+use super::derived::Derived;
 use super::producers::Producers;
 use super::tail::Tail;
-use super::{Log, SharedTransactions, note_batch};
+use super::{Log, SharedTransactions};
 use crate::segment::Segment;
 
-/// All that a log knows only from having been given each of its batches.
+/// What a log will have [derived](super::derived) once it has a transfer's batches.
 #[derive(Clone)]
 pub(crate) struct Learnt {
     producers: Producers,
@@ -31,8 +32,8 @@ impl Learnt {
     /// The batch follows those that end at `end`.
     pub fn note(&mut self, batch: &Batch, end: Offset, high_watermark: Offset, producer_budget: u64) {
         let committed = high_watermark.min(end);
-        note_batch(&mut self.producers, &mut self.gaps_before, batch.header(), end, committed);
-        self.transactions.note(batch, self.purged);
+        let Self { producers, gaps_before, transactions, purged } = self;
+        Derived { producers, gaps_before, transactions, purged: *purged }.note(batch, end, committed);
         self.transactions.commit(committed);
         while let Some(tier) = self.producers.bytes().giving_way(producer_budget) {
             self.producers.evict(tier);
@@ -77,8 +78,10 @@ impl Log {
         state.segments.last_mut().into_iter().for_each(|last| last.open = false);
         state.segments.extend(segments.iter().map(|segment| segment.closed()));
         state.end = segments.last().map_or(state.end, |last| last.end);
-        (state.producers, state.cleaning.gaps_before) = (learnt.producers.clone(), learnt.gaps_before);
-        state.producers.recount();
+        let Derived { producers, gaps_before, .. } = state.derived();
+        // A replacement of earlier offsets may have left a gap since the transfer began.
+        (*producers, *gaps_before) = (learnt.producers.clone(), learnt.gaps_before.max(*gaps_before));
+        producers.recount();
         state.arrivals.forget_until(state.end);
         (self.tail, self.set_aside_from) = (Tail::starting_at(state.end), None);
     }

@@ -266,6 +266,11 @@ impl Store {
         self.record(id, Change::Transactions(theirs, purged));
     }
 
+    /// For a replica that its leader has vouched for, and so has corrected if need be.
+    pub fn rely_on_outcomes(&mut self, id: PartitionId) {
+        self.logs.get_mut(&id).into_iter().for_each(|log| log.rely_on_outcomes());
+    }
+
     pub fn learn_checksums(&mut self, id: PartitionId, mut checksums: Vec<FirstChecksum>) {
         checksums.retain(|it| self.log(id).is_some_and(|log| log.lacks_checksum(it)));
         if !checksums.is_empty() {
@@ -500,14 +505,7 @@ impl Store {
     }
 
     fn record(&mut self, id: PartitionId, change: Change) {
-        if matches!(
-            change,
-            Change::Append { .. }
-                | Change::Truncate { .. }
-                | Change::Restart { .. }
-                | Change::RestartWith { .. }
-                | Change::Remove
-        ) {
+        if change.alters_derived() {
             self.stop_receiving(id);
         }
         let useless = self.apply(id, &change);

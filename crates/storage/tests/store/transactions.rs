@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
-use shoal_base::{Batch, LeaderEpoch, Marker, Offset, ProducerEpoch, Retention, Sequence};
+use shoal_base::{Batch, LeaderEpoch, Marker, Offset, ProducerEpoch, Retention, Sequence, Skip};
 use shoal_records::{BatchBuilder, Codec, marker_batch, marker_of};
-use shoal_storage::{AbortedBatches, Log};
+use shoal_storage::{AbortedBatches, Generation, Log};
 
 use crate::compaction::{compacted, records, table};
 use crate::faults::for_seeds;
@@ -270,4 +270,65 @@ fn a_replay_that_lacks_a_purge_knows_what_was_aborted_though_it_adopts_a_later_t
     assert!(after.log().end() > held, "the adoption is replayed");
     assert_eq!((first.header().base_offset(), first.header().record_count()), (0, 1), "the purge is not");
     assert!(AbortedBatches::of(after.log().aborted_within(0..held)).contains(first.header()));
+}
+
+/// A copy that lacks the commit at offset 1 takes its producer's later abort for that transaction's.
+fn copy_without_a_commit() -> (Rig, Rig, [Skip; 1]) {
+    let (mut leader, mut copy) = (Rig::new(keep_all()), Rig::new(keep_all()));
+    let committed = write(&mut leader, Some(0), 0, Some(7));
+    end(&mut leader, 0, true);
+    let mut later = vec![write(&mut leader, Some(0), 1, Some(8)), end(&mut leader, 0, false)];
+    later.extend((0..40).map(|_| write(&mut leader, None, 2, Some(9))));
+    leader.commit_all();
+    [committed].into_iter().chain(later).for_each(|it| _ = append(&mut copy, it));
+    copy.commit_all();
+    copy.wait(10);
+    let skips = [Skip { offsets: 1..2, epochs: LeaderEpoch(0)..=LeaderEpoch(0) }];
+    copy.store.stop_leading(P);
+    copy.store.begin_generation(P, Generation::begun(Default::default(), copy.now.at, &skips));
+    copy.store.open(P, compacted());
+    copy.wait(10);
+    (leader, copy, skips)
+}
+
+fn correct(copy: &mut Rig, leader: &Rig) {
+    copy.store.correct_transactions(P, leader.log().transactions_until(leader.log().end()), 0);
+}
+
+fn compact(copy: &mut Rig, skips: &[Skip]) {
+    let end = copy.log().end();
+    copy.store.compact_before(P, end, skips);
+    copy.wait(1);
+}
+
+/// `journal/bugs/rebuilt-copy-compacts-a-committed-record-away.md`
+#[test]
+fn no_pass_begins_in_a_copy_that_may_have_missed_a_marker_until_it_is_corrected() {
+    let (leader, mut copy, skips) = copy_without_a_commit();
+    compact(&mut copy, &skips);
+    correct(&mut copy, &leader);
+    compact(&mut copy, &skips);
+    assert_eq!(records(&copy.read_all(P)), [(0, 0, Some(7)), (43, 2, Some(9))]);
+}
+
+#[test]
+fn a_correction_ends_the_pass_that_began_before_it() {
+    let (leader, mut copy, skips) = copy_without_a_commit();
+    copy.store.rely_on_outcomes(P);
+    let end = copy.log().end();
+    copy.store.compact_before(P, end, &skips);
+    copy.poll();
+    correct(&mut copy, &leader);
+    copy.wait(1);
+    compact(&mut copy, &skips);
+    assert_eq!(records(&copy.read_all(P)), [(0, 0, Some(7)), (43, 2, Some(9))]);
+}
+
+#[test]
+fn a_correction_ends_the_transfer_that_would_undo_it() {
+    let (leader, mut copy, _) = copy_without_a_commit();
+    copy.store.begin_receiving(copy.now.at, P, 0);
+    assert!(copy.store.received_until(P).is_some());
+    correct(&mut copy, &leader);
+    assert_eq!(copy.store.received_until(P), None);
 }

@@ -2,8 +2,10 @@
 //!
 //! Those batches may be lost. But each transaction keeps its outcome on every replica, even if its marker is among them.
 
+use std::time::Duration;
+
 use crate::check::TIME_TO_REPAIR;
-use crate::{Sim, TopicPartition, ms, secs};
+use crate::{JobKind, Sim, TopicPartition, ms, secs};
 
 pub async fn strike(sim: &Sim, partition: &TopicPartition) {
     if sim.is_sound() {
@@ -42,7 +44,13 @@ async fn unfold(sim: &Sim, partition: &TopicPartition) {
     let skips = sim.image().skips(id).len() as u64;
     sim.world().tally.add("transactions: batches that are given up", skips);
     for copies in [2, 3] {
-        _ = sim.reassign(partition, Some(&dice.several(copies, sim.brokers()))).await;
-        sim.sleep(dice.span(ms(200), secs(3))).await;
+        // A transfer that outlasts a sweep lets a pass begin before the new replica is told of its transactions.
+        let (chosen, is_slow) = (dice.several(copies, sim.brokers()), dice.chance(0.5));
+        let delay_transfers =
+            |delay| sim.brokers().into_iter().for_each(|it| sim.delay_jobs(it, JobKind::Reads, delay));
+        delay_transfers(if is_slow { dice.span(ms(20), ms(300)) } else { Duration::ZERO });
+        _ = sim.reassign(partition, Some(&chosen)).await;
+        sim.sleep(dice.span(ms(200), secs(3)) + secs(3 * u64::from(is_slow))).await;
+        delay_transfers(Duration::ZERO);
     }
 }
