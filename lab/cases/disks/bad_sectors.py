@@ -12,7 +12,7 @@ from support.requests import write_to
 from support.rig import FAULT, case
 
 
-@case(fails="for one bad sector")
+@case
 def bad_sector_ends_a_broker_after_every_start(cluster):
     """One broker of three has 900 busy partitions, and the last block of one segment goes bad. In the control its first does."""
     library = cluster.folder / "bad_block.so"

@@ -60,7 +60,7 @@ def served(topic):
     return reply.take("i") or reply.partition("hqqi")[0], reply.blob()
 
 
-@case(fails="the deleted value is served")
+@case
 def deleted_topic_stops_all_compaction(cluster):
     """A large topic is deleted, and then a key of a topic with max.compaction.lag.ms=2s. The control keeps that topic."""
     beside_a_large_topic(cluster)
@@ -71,7 +71,7 @@ def deleted_topic_stops_all_compaction(cluster):
     return (took := time.monotonic() - began) > 15 and f"the deleted value is served for {took:.0f} s or more"
 
 
-@case(fails="cannot be read for")
+@case
 def crash_after_a_deletion_hides_a_compacted_topic(cluster):
     """A log is compacted, a large topic is deleted, and the broker crashes. The control keeps that topic."""
     cluster.environment["SHOAL_DECIDERS"] = "1"  # with two it is a race

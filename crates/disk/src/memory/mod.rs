@@ -20,6 +20,8 @@ use crate::{Disk, File, Reserve};
 #[derive(Clone, Default)]
 pub struct MemoryDisk(Arc<Mutex<State>>);
 
+const EIO: i32 = 5;
+
 type Names = BTreeMap<String, u64>;
 
 #[derive(Clone, Default)]
@@ -44,6 +46,8 @@ struct State {
     failing_syncs: bool,
     /// By inode: the bytes that cannot be read, and the error's number.
     failing_reads: BTreeMap<u64, (Range<u64>, i32)>,
+    /// By inode: whether its writes fail only when they are synced.
+    failing_writes: BTreeMap<u64, bool>,
     /// By name: the error's number.
     failing_opens: BTreeMap<String, i32>,
     sync_watermark: Vec<u8>,
@@ -128,6 +132,12 @@ impl MemoryDisk {
     pub fn fail_reads(&self, name: &str, bytes: Range<u64>, error: i32) {
         let state = &mut *self.state();
         state.failing_reads.insert(state.names[name], (bytes, error));
+    }
+
+    /// Fails every write to this file as a bad sector does: at once, or else at its sync.
+    pub fn fail_writes(&self, name: &str, at_sync: bool) {
+        let state = &mut *self.state();
+        state.failing_writes.insert(state.names[name], at_sync);
     }
 
     /// Fails every opening of this file, with the operating system's error of this number.
@@ -396,6 +406,9 @@ impl File for MemoryFile {
     /// On a full disk, writes as much as fits before it fails.
     fn write_at(&self, position: u64, bytes: &[u8]) -> io::Result<()> {
         let mut state = self.disk.call()?;
+        if state.failing_writes.get(&self.inode) == Some(&false) {
+            return Err(io::Error::from_raw_os_error(EIO));
+        }
         let at = position as usize;
         let fits = bytes.len().min(state.largest_size(self.inode).saturating_sub(at));
         state.bytes_written += fits as u64;
@@ -429,7 +442,8 @@ impl File for MemoryFile {
 
     fn sync(&self) -> io::Result<()> {
         let mut state = self.disk.state();
-        let outcome = state.count_sync();
+        let is_bad = state.failing_writes.get(&self.inode) == Some(&true);
+        let outcome = if is_bad { Err(io::Error::from_raw_os_error(EIO)) } else { state.count_sync() };
         match outcome {
             Ok(()) => state.inode(self.inode).sync(),
             // A disk that has stopped for good never began this sync.

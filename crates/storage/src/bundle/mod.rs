@@ -108,6 +108,10 @@ struct Contents {
     bytes: u64,
     /// Each that is on the disk.
     bundles: BTreeMap<Bundle, Filling>,
+    /// The files with extents of an earlier run. A start closes every segment, so only an unbundling writes to them.
+    inherited: BTreeSet<String>,
+    /// Those that have refused an unbundling. They are not written again.
+    unwritable: BTreeSet<String>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -134,6 +138,8 @@ impl Contents {
         }
         if extents.is_empty() {
             self.files.remove(name);
+            self.inherited.remove(name);
+            self.unwritable.remove(name);
         }
     }
 }
@@ -146,6 +152,7 @@ impl Table {
         contents.bundles.extend(saved.bundles().into_iter().map(|it| (it, Filling::default())));
         for (name, extents) in saved.0.into_iter().filter(|(name, _)| named.contains(name)) {
             extents.into_iter().for_each(|extent| contents.add(name.clone(), extent));
+            contents.inherited.insert(name);
         }
         Self(Arc::new(Mutex::new(contents)))
     }

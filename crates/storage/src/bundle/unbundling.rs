@@ -3,7 +3,11 @@
 //! A segment's extent leaves the table only once its own file is synced and has a durable name. So no checkpoint waits for this
 //! work, and a crash at any point leaves the bytes where the last checkpoint says. An index is not synced, since to lose its
 //! points only makes a few reads scan further.
+//!
+//! A file whose write or sync fails is never written again. Its bytes stay in their bundles, and its segment is copied to another.
+//! Only if this run has written to it directly does the broker end, since the failure may hide the loss of those writes.
 
+use std::io;
 use std::ops::Bound;
 use std::time::Duration;
 
@@ -30,8 +34,8 @@ pub(crate) struct Unbundling {
     /// It then takes no turns at the device, and does not wait for one file after another.
     pub is_in_haste: bool,
     pub is_finished: bool,
-    /// The segments of which its last step could not read some bytes.
-    pub unreadable: Vec<String>,
+    /// The segments of which its last step could not read some bytes, or write them.
+    pub stranded: Vec<String>,
 }
 
 impl Unbundling {
@@ -43,7 +47,7 @@ impl Unbundling {
             bytes: 0,
             is_in_haste: false,
             is_finished: false,
-            unreadable: Vec::new(),
+            stranded: Vec::new(),
         }
     }
 
@@ -60,37 +64,76 @@ impl Unbundling {
         let slices = Slices::of(SLICE, Duration::ZERO);
         let when = if self.is_in_haste { WriteBack::InSlices(&slices) } else { WriteBack::InTurns };
         for (name, extents) in &next {
+            if table.lock().unwritable.contains(name) {
+                self.stranded.push(name.clone());
+                continue;
+            }
             let copy = || copy(disk, name, extents, &mut buffer, when);
             match reserve.make_room_for(disk, keep, Trouble::is_lack_of_room, copy) {
                 Ok(copied) => moved.push((name, extents, copied)),
-                Err(Trouble::Passing(error)) if blames_the_file(&error) => {
-                    tracing::warn!("{name} cannot be written, and its bytes stay in their bundles: {error}");
+                Err(Trouble::Passing(error)) if !blames_the_file(&error) => {
+                    return Err(Trouble::Passing(error));
                 }
-                Err(trouble) => return Err(trouble),
+                Err(_) if FileId::is_of_index(name) => moved.push((name, extents, Vec::new())),
+                Err(Trouble::Passing(error)) => self.give_up(table, name, &error),
+                Err(Trouble::Fatal(error)) => self.bear_failure(table, &[name], error)?,
             }
         }
-        let mut segments = Vec::new();
-        for (name, ..) in moved.iter().filter(|(.., copied)| !copied.is_empty()) {
+        // A failed sync does not say which of its files has failed, so the inherited ones share none with the others.
+        let mut segments: [Vec<_>; 2] = Default::default();
+        for &(name, ..) in moved.iter().filter(|(.., copied)| !copied.is_empty()) {
             mark!("storage: a file is unbundled");
             let file = disk.open_existing(name).map_err(Trouble::Passing)?;
             // Otherwise whoever closes an index would wait for that.
-            if FileId::is_of_index(name) { file.begin_writing_back() } else { segments.push(file) }
+            if FileId::is_of_index(name) {
+                file.begin_writing_back();
+            } else {
+                segments[usize::from(table.lock().inherited.contains(name))].push((name, file));
+            }
         }
-        let mut groups = segments.chunks(if self.is_in_haste { usize::MAX } else { 1 });
-        groups.try_for_each(|files| disk.sync_together(files)).map_err(Trouble::Fatal)?;
+        let most_together = if self.is_in_haste { usize::MAX } else { 1 };
+        for group in segments.iter().flat_map(|it| it.chunks(most_together)) {
+            let (names, files): (Vec<_>, Vec<_>) = group.iter().cloned().unzip();
+            if let Err(error) = disk.sync_together(&files) {
+                self.bear_failure(table, &names, error)?;
+                moved.retain(|(name, ..)| !names.contains(name));
+            }
+        }
         if !moved.is_empty() {
             disk.sync_names().map_err(Trouble::Fatal)?;
         }
         for (name, extents, copied) in moved {
             let gone = if FileId::is_of_index(name) { extents } else { &copied };
             table.lock().remove(name, |it| gone.contains(it));
-            self.unreadable.extend((gone.len() < extents.len()).then(|| name.clone()));
+            self.stranded.extend((gone.len() < extents.len()).then(|| name.clone()));
         }
         if let Some((name, _)) = next.into_iter().next_back() {
             self.after = name;
         }
         self.is_finished = is_last;
         Ok(())
+    }
+
+    /// Of a write or a sync of these files.
+    fn bear_failure(&mut self, table: &Table, names: &[&String], error: io::Error) -> Result<(), Trouble> {
+        if let Some(name) = names.iter().find(|&&it| !table.lock().inherited.contains(it)) {
+            return Err(Trouble::Fatal(io::Error::new(
+                error.kind(),
+                format!("{name} cannot be written: {error}"),
+            )));
+        }
+        names.iter().for_each(|name| self.give_up(table, name, &error));
+        Ok(())
+    }
+
+    fn give_up(&mut self, table: &Table, name: &str, error: &io::Error) {
+        tracing::error!("{name} cannot be written, so its segment is to get another file: {error}");
+        let mut contents = table.lock();
+        // Another store may have removed it meanwhile.
+        if contents.files.contains_key(name) {
+            contents.unwritable.insert(name.to_owned());
+        }
+        self.stranded.push(name.to_owned());
     }
 
     /// Also gives whether no further one is left.

@@ -125,10 +125,9 @@ impl Store {
         let percent = self.bundled_percent();
         let Some((mut step, went_well)) = step else { return };
         // No reader may come there for days, and until a repair the bundle keeps other logs' deleted records.
-        if !step.unreadable.is_empty() {
-            let numbers =
-                Vec::from_iter(step.unreadable.drain(..).filter_map(|name| FileId::number_in(&name)));
-            self.tell_all(now, || News::Unreadable(numbers.clone()));
+        if !step.stranded.is_empty() {
+            let numbers = Vec::from_iter(step.stranded.drain(..).filter_map(|name| FileId::number_in(&name)));
+            self.tell_all(now, || News::Stranded(numbers.clone()));
         }
         let bundling = &mut self.bundling;
         bundling.is_in_flight = false;

@@ -43,8 +43,8 @@ pub(super) enum News {
     /// To the keeper, with a segment that could not be.
     Copied { left: Option<FileId> },
 
-    /// To all: bytes of the segments with these numbers could not be read from their bundles.
-    Unreadable(Vec<u64>),
+    /// To all: bytes of the segments with these numbers could not be read from their bundles, or written to their own files.
+    Stranded(Vec<u64>),
     /// To those whose segments keep a shared file that is mostly waste.
     Sweep,
 }
@@ -100,9 +100,12 @@ impl Store {
             News::Erase { shared_before } => self.join_erasure(shared_before),
             News::Copy => self.begin_copying(),
             News::Copied { left } => self.note_copied_store(left),
-            News::Unreadable(numbers) => {
+            News::Stranded(numbers) => {
                 let ours = self.segments().filter(|it| numbers.contains(&it.file.number));
-                Vec::from_iter(ours.copied()).into_iter().for_each(|segment| self.verify_segment(segment));
+                for segment in Vec::from_iter(ours.copied()) {
+                    self.verify_segment(segment);
+                    self.sweep.stranded.insert(segment.file);
+                }
             }
             News::Sweep => self.sweep.touched = true,
         }

@@ -1,12 +1,13 @@
 //! Lets logs forget: finds what has expired in those that lead, and compacts one log at a time.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem;
 use std::time::Duration;
 
 use shoal_base::{Moment, Now, Offset, PartitionId, Skip, Threshold, earliest, mark, threshold};
 
 use super::common::Chore;
+use super::logs::Logs;
 use super::{Notice, Store};
 use crate::background::Garbage;
 use crate::compaction::{Pass, Plan, Stop};
@@ -34,6 +35,8 @@ pub(super) struct Sweep {
     pub needy: VecDeque<(PartitionId, Offset, Vec<Skip>)>,
     /// A segment that is mostly deleted, or that keeps too much of the shared files from being freed.
     wasteful: Option<FileId>,
+    /// Segments whose bytes cannot leave their bundles. Each is copied to a new file, unless a repair does that.
+    pub stranded: BTreeSet<FileId>,
     /// The log being compacted. Its pass is in `resting` between two slices.
     compacting: Option<PartitionId>,
     resting: Option<Box<Pass>>,
@@ -41,8 +44,27 @@ pub(super) struct Sweep {
     awaited_checkpoint: Option<u64>,
     /// The logs whose last pass ran out of room: when to try again, and how much room is worth an earlier try.
     cramped: BTreeMap<PartitionId, (Moment, u64)>,
-    /// The last pass was one that `needy` asked for.
-    has_compacted: bool,
+    /// The kind of pass that comes next, if it has work and no reader waits for another.
+    turn: Kind,
+}
+
+/// They take turns, since each may have work for hours.
+#[derive(Clone, Copy, Default)]
+enum Kind {
+    #[default]
+    Copy,
+    Erasure,
+    Compaction,
+}
+
+impl Kind {
+    fn next(self) -> Self {
+        match self {
+            Self::Copy => Self::Erasure,
+            Self::Erasure => Self::Compaction,
+            Self::Compaction => Self::Copy,
+        }
+    }
 }
 
 /// A sweep that has begun, and what it has found so far.
@@ -57,6 +79,11 @@ struct Running {
 }
 
 impl Sweep {
+    /// Whether readers wait for the first of the needy logs.
+    fn is_next_owed(&self, logs: &Logs) -> bool {
+        self.needy.front().and_then(|(id, ..)| logs.get(id)).is_some_and(|log| log.must_compact_first(0))
+    }
+
     pub fn deadline(&self) -> Option<Moment> {
         self.running.as_ref().map(|running| running.began).or(self.due)
     }
@@ -87,6 +114,7 @@ impl Store {
         };
         let time = self.timekeeper.time(now);
         let uptime = Moment::START + Duration::from_millis(time.uptime_ms.cast_unsigned());
+        let is_next_owed = sweep.is_next_owed(&self.logs);
         let ids = Vec::from_iter(left.drain(..left.len().min(LOGS_A_POLL.get())));
         for &id in &ids {
             let Some(log) = self.logs.get_mut(&id) else { continue };
@@ -111,17 +139,22 @@ impl Store {
             }
             // A tiered log may be kept until an object has been put back.
             wait(expiry.cutoffs.and(log.remote()).map(|_| Duration::ZERO));
+            // Its readers do not wait until all other logs have had their turns.
+            let is_owed = !is_next_owed && log.must_compact_first(0);
             match log.compaction_need(time, self.limits.slice) {
                 Need::Wait(time_left) => {
                     sweep.cramped.remove(&id);
                     wait(time_left);
                 }
                 Need::Flush | Need::Split(_) => {
-                    sweep.needy.extend(refill.then_some((id, 0, Vec::new())));
+                    match is_owed {
+                        true => sweep.needy.push_front((id, 0, Vec::new())),
+                        false => sweep.needy.extend(refill.then_some((id, 0, Vec::new()))),
+                    }
                     wait(Some(Duration::ZERO));
                 }
                 Need::Pass { until } => {
-                    expiry.compact_before = refill.then_some(until);
+                    expiry.compact_before = (refill || is_owed).then_some(until);
                     wait(Some(Duration::ZERO));
                 }
             }
@@ -162,23 +195,20 @@ impl Store {
         // A pass reads its inputs from disk, so none may still be on its way there.
         while self.sweep.compacting.is_none() && self.background.is_caught_up() && self.may_begin_pass() {
             let time = self.timekeeper.time(now);
-            // An erasure and compaction take turns, since either may have work for hours.
-            let may_erase = self.sweep.needy.is_empty() || mem::take(&mut self.sweep.has_compacted);
-            let file = self
-                .sweep
-                .wasteful
-                .take()
-                .or_else(|| may_erase.then(|| self.next_segment_to_erase(now.at))?);
-            let plan = match file {
-                Some(file) => self.logs.get_mut(&file.partition).and_then(|log| log.plan_copy(file)),
-                None => {
-                    let Some((id, until, skips)) = self.sweep.needy.pop_front() else { continue };
-                    self.plan_compaction(now, id, until, skips)
-                }
+            let kind = if self.sweep.is_next_owed(&self.logs) { Kind::Compaction } else { self.sweep.turn };
+            let file = match kind {
+                Kind::Copy => self.sweep.stranded.pop_first().or_else(|| self.sweep.wasteful.take()),
+                Kind::Erasure => self.next_segment_to_erase(now.at),
+                Kind::Compaction => None,
             };
+            let plan = match kind {
+                Kind::Compaction => self.next_compaction(now),
+                _ => file.and_then(|file| self.logs.get_mut(&file.partition)?.plan_copy(file)),
+            };
+            self.sweep.turn = kind.next();
             if let Some(plan) = plan {
                 let id = plan.inputs[0].file.partition;
-                (self.sweep.compacting, self.sweep.has_compacted) = (Some(id), file.is_none());
+                self.sweep.compacting = Some(id);
                 self.sweep.resting =
                     Some(Box::new(Pass::new(plan, self.limits, self.upkeep.new_file(id), time)));
             }
@@ -199,13 +229,26 @@ impl Store {
 
     /// The stores take turns, since each pass needs memory for its keys and room for its output.
     fn may_begin_pass(&mut self) -> bool {
+        let Sweep { wasteful, stranded, needy, .. } = &self.sweep;
         let has_work =
-            self.sweep.wasteful.is_some() || !self.sweep.needy.is_empty() || self.erasures.has_to_copy();
+            wasteful.is_some() || !stranded.is_empty() || !needy.is_empty() || self.erasures.has_to_copy();
         if !has_work || self.is_full() {
             self.seat.give_up(Chore::Compaction);
             return false;
         }
         self.seat.ask_for(Chore::Compaction)
+    }
+
+    /// A flush takes no turn, but the next pass must wait until it is on the disk.
+    fn next_compaction(&mut self, now: Now) -> Option<Plan> {
+        while self.background.is_caught_up()
+            && let Some((id, until, skips)) = self.sweep.needy.pop_front()
+        {
+            if let Some(plan) = self.plan_compaction(now, id, until, skips) {
+                return Some(plan);
+            }
+        }
+        None
     }
 
     fn plan_compaction(

@@ -146,3 +146,33 @@ fn what_an_erasure_cannot_unbundle_is_marked_for_a_repair() {
     rig.wait(30);
     assert!(rig.store.unerased_for() > Some(Duration::from_secs(30)), "{:?}", rig.store.unerased_for());
 }
+
+/// `journal/bugs/bad-sector-ends-a-broker-after-every-start.md`
+#[test]
+fn a_file_that_refuses_the_bytes_which_an_earlier_run_has_bundled_is_replaced() {
+    for at_sync in [false, true] {
+        let (rig, mut logs) = written(Version::V12, 1);
+        let disk = rig.disk.copy();
+        let mut all_unbundled = Rig::on(rig.disk.copy());
+        empty_bundles(&mut all_unbundled);
+        let is_new = |(name, _): &(String, u64)| disk.open_existing(name).is_err();
+        let (bad, _) = all_unbundled.segment_files().into_iter().find(is_new).unwrap();
+        disk.open(&bad).unwrap();
+        disk.fail_writes(&bad, at_sync);
+        let mut rig = Rig::on(disk);
+        empty_bundles(&mut rig);
+        assert!(rig.disk.open_existing(&bad).is_err() && bundles(&rig).is_empty());
+        logs[0].clear();
+        for mut rig in [rig.after_power_cut(1), rig] {
+            rig.store.open(partition(0), keep_all());
+            assert!(read(&mut rig) == logs);
+        }
+    }
+}
+
+/// By an erasure of the first log.
+fn empty_bundles(rig: &mut Rig) {
+    rig.store.set_erasure_deadline(Duration::from_secs(6));
+    rig.store.remove(partition(0));
+    rig.wait(60);
+}

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
-use shoal_base::{Batch, LeaderEpoch, Marker, Offset, ProducerEpoch, Retention, Sequence, Skip};
+use shoal_base::{Batch, Incarnation, LeaderEpoch, Marker, Offset, ProducerEpoch, Retention, Sequence, Skip};
 use shoal_records::{BatchBuilder, Codec, marker_batch, marker_of};
 use shoal_storage::{AbortedBatches, Generation, Log};
 
@@ -285,7 +285,7 @@ fn copy_without_a_commit() -> (Rig, Rig, [Skip; 1]) {
     copy.wait(10);
     let skips = [Skip { offsets: 1..2, epochs: LeaderEpoch(0)..=LeaderEpoch(0) }];
     copy.store.stop_leading(P);
-    copy.store.begin_generation(P, Generation::begun(Default::default(), copy.now.at, &skips));
+    copy.store.begin_generation(P, Generation::begun(Incarnation(1), copy.now.at, &skips));
     copy.store.open(P, compacted());
     copy.wait(10);
     (leader, copy, skips)
@@ -301,6 +301,12 @@ fn compact(copy: &mut Rig, skips: &[Skip]) {
     copy.wait(1);
 }
 
+fn assert_is_compacted_rightly(copy: &mut Rig) {
+    let mut batches = copy.read_all(P);
+    batches.retain(|it| !it.header().is_control());
+    assert_eq!(records(&batches), [(0, 0, Some(7)), (43, 2, Some(9))]);
+}
+
 /// `journal/bugs/rebuilt-copy-compacts-a-committed-record-away.md`
 #[test]
 fn no_pass_begins_in_a_copy_that_may_have_missed_a_marker_until_it_is_corrected() {
@@ -308,7 +314,7 @@ fn no_pass_begins_in_a_copy_that_may_have_missed_a_marker_until_it_is_corrected(
     compact(&mut copy, &skips);
     correct(&mut copy, &leader);
     compact(&mut copy, &skips);
-    assert_eq!(records(&copy.read_all(P)), [(0, 0, Some(7)), (43, 2, Some(9))]);
+    assert_is_compacted_rightly(&mut copy);
 }
 
 #[test]
@@ -321,7 +327,7 @@ fn a_correction_ends_the_pass_that_began_before_it() {
     correct(&mut copy, &leader);
     copy.wait(1);
     compact(&mut copy, &skips);
-    assert_eq!(records(&copy.read_all(P)), [(0, 0, Some(7)), (43, 2, Some(9))]);
+    assert_is_compacted_rightly(&mut copy);
 }
 
 #[test]
