@@ -158,6 +158,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [house](house.md): moving and renaming, with a table from the old words to the new.
 - [names-of-0.5.0](names-of-0.5.0.md): the second renaming, and the words that stay.
 - [past-verdicts](past-verdicts.md): what earlier runs from outside showed of each promise.
+- [repeats-as-proof](repeats-as-proof.md): a transaction's request that may be a late one counts only when it comes again.
 - [late-requests](late-requests.md): a request that its client has given up undoes no later one.
 - [fence-by-opening](fence-by-opening.md): a change that destroys or grants is refused over a connection that is older than the last decision.
 - [faults-of-clients](faults-of-clients.md): no new guess about a client where Kafka fails the same history, and the remedies for KafkaJS.

@@ -1,19 +1,15 @@
 # deleted-topic-stops-all-compaction
 
-**Status:** open, no time. **Kind:** C.
-
-**Feature:** disks. **Title:** Deleting a large topic stops all compaction.
-
-**What is left:** While a deleted topic's waste is cleared among thousands of partitions, nothing is compacted. After a crash, a compacted partition cannot be read for that long.
-
-**Met:** in one fault.
-
-**Test:** `deleted-topic-stops-all-compaction`, `crash-after-a-deletion-hides-a-compacted-topic`.
+**Status:** fixed. **Kind:** C.
 
 **Found by:** an independent check of 0.5.0.
 
-**How it showed.** A deleted value was served for 25 to 105 s, and acknowledged records could not be read for 47 to 91 s. It breaks N63, P2, P112.
+**How it showed.** While a deleted topic's waste was cleared among 16,000 partitions, a deleted value was served for 25 to 105 s. After a crash, acknowledged records could not be read for 47 to 91 s.
 
-**The cause,** by reading. `next_slice` always takes the wasteful segments first.
+**The cause.** `next_slice` always took the wasteful segments first.
 
-**A fix to try.** One queue for all passes, with owed ones first.
+**The fix.** Copies, erasure and compaction take turns. A log whose readers wait for a pass goes before all, and need not wait until the queue is empty in order to join it.
+
+**The tests.** The cases `deleted-topic-stops-all-compaction` and `crash-after-a-deletion-hides-a-compacted-topic`.
+
+**The cost.** A deleted topic's room comes back more slowly while compaction has work.

@@ -4,7 +4,7 @@
 
 **Feature:** transactions. **Title:** An open transaction can keep a full cluster from freeing room.
 
-**What is left:** If every disk fills behind one open transaction, and it commits or half of the disks' margin is gone too, nothing behind it expires without an operator. Shortening retention or deleting records ends that, and the transaction may then commit without its first records.
+**What is left:** If every disk fills behind one open transaction, and it commits, nothing behind it expires until retention is shortened. If half of the disks' margin is gone too, the transaction cannot end until 4 MB are freed elsewhere.
 
 **Met:** in overload.
 

@@ -4,11 +4,11 @@
 
 **Feature:** transactions.
 
-**What is left:** Behind a proxy that keeps its socket open, a late EndTxn of a client with KafkaJS's versions can end the next transaction at a coordinator that has moved away and back. KafkaJS itself cannot meet this, and Sarama under its default client id only if that coordinator had had no other request of the producer.
+**What is left:** Behind a proxy that keeps its socket open, a late EndTxn of a client with KafkaJS's versions can end the next transaction at a coordinator that has moved away and back. KafkaJS itself cannot meet this, and Sarama only without its handshake and under a client id of its own.
 
 **Met:** in rare faults.
 
-**Test:** `late-end-after-a-move-away-and-back`, `one_counts_whose_client_may_be_kafkajs`, `so_does_one_that_is_its_producers_first_request_there`.
+**Test:** `late-end-after-a-move-away-and-back`, `one_counts_whose_client_may_be_kafkajs`.
 
 **On Kafka:** `late-end-after-a-move-away-and-back` ends the same, and there it takes no move.
 
@@ -18,7 +18,7 @@
 
 **The cause.** The broker does not know which connection the producer has used meanwhile. Others' old connections are closed, but KafkaJS would then fail its commit, so it is only probed, and a proxy answers that.
 
-**The fix.** A coordinator remembers which transaction was open when its term ended. If that has ended elsewhere, and the producer's connection has brought nothing since, an EndTxn on it closes it, unless the client may be KafkaJS.
+**The fix.** A coordinator remembers which transaction was open when its term ended. If that has ended elsewhere, and the producer's connection has brought nothing since, an EndTxn on it closes it, unless the client may be KafkaJS. Sarama must [repeat](../repeats-as-proof.md) any such request over a connection from before the term.
 
 By its source, KafkaJS 2.2.4 itself cannot meet this: after an EndTxn without an answer it stays in COMMITTING or ABORTING, and begins no other transaction. It takes another client that sends version 1 and names no software.
 

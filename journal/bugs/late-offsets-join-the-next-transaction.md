@@ -15,4 +15,4 @@ that connection is closed instead, which holds at a proxy too. KafkaJS is only p
 
 **The cost.** A round trip or a new connection after an abort, and a round trip if such a request is its connection's first.
 
-**What it does not cover.** A proxy that opens its connection for the late request after the abort. Nothing was tried against that.
+A proxy that opens its connection for the late request after the abort needed [a later fix](late-abort-through-haproxy-tears-a-confirmed-commit.md).

@@ -12,4 +12,4 @@
 
 **The tests.** The case.
 
-**The cost.** As after DeleteRecords, that transaction may commit without the records that the operator has let go. [Without an operator](full-cluster-cannot-end-a-transaction.md) the wait remains.
+**The cost.** That transaction could commit without the records that the operator had let go, until [a later fix](full-disks-tear-a-confirmed-commit.md). [Without an operator](full-cluster-cannot-end-a-transaction.md) the wait remains.

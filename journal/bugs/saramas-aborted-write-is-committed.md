@@ -1,19 +1,17 @@
 # saramas-aborted-write-is-committed
 
-**Status:** open, no time. **Kind:** B.
-
-**Feature:** transactions. **Title:** An aborted write is committed with the next transaction.
-
-**What is left:** If Sarama or kafka-python aborts behind a cut link, its write can arrive in its next transaction, and be committed. Make a new producer after such an abort.
-
-**Met:** in one fault.
-
-**Test:** `saramas-aborted-write-is-committed`, `kafka-pythons-aborted-write-is-committed`, `raw-late-write-joins-the-next-transaction`.
+**Status:** fixed. **Kind:** B.
 
 **Found by:** an independent check of 0.5.0.
 
-**How it showed.** The link returned amid the next transaction, the kernel sent the old write again, and readers got the aborted record. It breaks X2, N8, X6.
+**How it showed.** Sarama or kafka-python lost its link to one leader, and aborted. The link returned amid the next transaction, the kernel sent the old write again, and readers got the aborted record.
 
-**The cause,** by reading. Both clients keep their epoch and go on to the next sequence. `State::verify` only asks whether some transaction is open.
+**The cause.** Both clients keep their epoch and go on to the next sequence. So the late batch came first, had the next sequence, and met an open transaction that had its partition.
 
-**A fix to try.** After an abort, refuse that producer's writes on connections that were opened before it.
+**The fix.** A producer's first batch in a partition after an abort gets NOT_ENOUGH_REPLICAS, and counts only when the same connection brings it again ([the rules](../repeats-as-proof.md)).
+
+**The tests.** `the_first_write_after_an_abort_counts_only_when_its_connection_brings_it_again`, and the cases `saramas-aborted-write-is-committed`, `kafka-pythons-aborted-write-is-committed` and `raw-late-write-joins-the-next-transaction`. The seeds now have a producer that numbers on.
+
+**The cost.** One retry for each partition of an aborted transaction, at its next write. The same holds after a commit that wrote nothing there, and where a log has forgotten the producer's last marker.
+
+**What failed.** Asking librdkafka too. `abort-of-librdkafka-stalls-the-next-transaction` then stood for 15 s, since its abort hangs while a refused batch awaits its retry. It uses a given-up sequence again, as KafkaJS does, so both are spared. [One Sarama is spared by mistake](renamed-sarama-passes-for-kafkajs.md).

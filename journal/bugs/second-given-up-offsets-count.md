@@ -1,27 +1,25 @@
 # second-given-up-offsets-count
 
-**Status:** limit. **Kind:** B.
+**Status:** partly fixed. **Kind:** B.
 
-**Feature:** transactions.
+**Feature:** transactions. **Title:** Offsets that KafkaJS gave up twice can count.
 
-**What is left:** If KafkaJS gives up two requests with the same offsets, and the second arrives over 200 ms after the first, they count in its next transaction. Make a new producer after a time-out.
+**What is left:** If KafkaJS gives up the same offsets twice, and both arrive in its next transaction, they count if that one's coordinator moves too, or if it sends two sets of offsets at once. Make a new producer after a time-out.
 
 **Met:** in rare faults.
 
-**Test:** `second-given-up-offsets-count`, `the_same_offsets_that_kafkajs_gave_up_twice_count`.
-
-**On Kafka:** `second-given-up-offsets-count` ends the same, and there one given-up request is enough. `given-up-offsets-of-a-replaced-producer-do-not-count` shows the remedy on both.
-
-**Two histories:** Two requests of an aborted transaction arrive late. Or a live client sends its offsets, is told to ask again, and does. Both are two equal requests on one connection, and name no transaction.
+**Test:** `offsets_that_kafkajs_gave_up_twice_give_way_at_a_new_coordinator_too`.
 
 **Found by:** reading the fix of [aborted-offsets-count-over-an-open-socket](aborted-offsets-count-over-an-open-socket.md).
 
-**The cause.** The broker took any later request for the repeat of the first, which it had refused.
+**The cause.** The first request is refused, and the second passes for a live client's repeat. Both name no transaction. On Kafka one given-up request is enough.
 
-**The fix.** Only the same offsets of the same group are a repeat. Any others are first refused in their turn.
+**The fix.** The two histories differ later. KafkaJS has one set of offsets for each AddOffsetsToTxn, and its own come behind the late ones on the same socket. So the coordinator counts those additions, and says in its permit if there was only one. In the first transaction with offsets after an abort, a set then replaces any before it. This needs cluster version 13.
 
-**Why not more.** Two equal requests on one connection are just what a live client sends. To close the connection would tell them apart, but fails all else that KafkaJS has under way on it, and with that its transaction.
+**The tests.** The case `second-given-up-offsets-count`, `the_same_offsets_that_kafkajs_gave_up_twice_give_way_to_its_own` and `kafkajs_keeps_both_sets_of_offsets_that_it_has_added`.
 
-**The tests.** `other_offsets_that_kafkajs_gave_up_do_not_pass_for_a_repeat`.
+**The cost.** None that KafkaJS meets. Another nameless client of version 1 that sent two sets for one addition would lose the first.
 
-**The cost.** A connection remembers up to 64 checksums.
+**What was not built.** Closing the connection. KafkaJS then aborts over a new one, which is again older than an abort, so it might never commit offsets again.
+
+**A fix to try:** Keep the count in the id's record, and as many sets as there were additions.

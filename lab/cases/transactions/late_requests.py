@@ -1,6 +1,5 @@
 """Writes and ends that their producer has given up, and that arrive in its next transaction."""
 
-import os
 import re
 import shutil
 import subprocess
@@ -201,11 +200,10 @@ def late_abort_through_haproxy_tears_a_confirmed_commit(cluster):
 def go_on_after_aborts(cluster, command, first=(), has_offsets=True):
     """Every other transaction aborts, so each of the others is asked to repeat its first writes and its offsets."""
     cluster.grow(3)
-    steps, began = stepped(cluster, command, f"{host(3)}:9092", first), time.monotonic()
+    steps = stepped(cluster, command, f"{host(3)}:9092", first)
     for number in range(10):
         steps("begin", f"send t {number}a", f"send t {number}b", f"send u {number}", *["outcome"] * 3)
         steps(f"offset g t {number}", "commit" if number % 2 else "abort")
-    os.environ.get("SHOW") and print(f"ten transactions took {time.monotonic() - began:.1f} s", file=sys.stderr)
     time.sleep(1)
     offset = Consumer(servers(cluster) | {"group.id": "g"}).committed([TopicPartition("t", 0)], 30)[0].offset
     got = cluster.read("t"), cluster.read("u"), offset if has_offsets else 9

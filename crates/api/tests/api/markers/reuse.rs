@@ -299,3 +299,25 @@ fn the_first_write_after_an_abort_counts_only_when_its_connection_brings_it_agai
     cluster.mark(marker(0, 3, true));
     assert_eq!(cluster.send_once(4, (live, 11), produce(&[(0, &transactional(0, 3))])), Some(Ok(6)));
 }
+
+/// With the bytes that KafkaJS sends, and Sarama 1.45 under a client id of its own.
+fn first_write_after_an_abort_in_version_7(timeout_ms: i32) -> Outcome {
+    let (mut cluster, client) = after_an_abort();
+    let mut bytes = transactional(0, 1).to_vec();
+    bytes[12..16].fill(0);
+    let mut request = produce(&[(0, &transactional(0, 1))]).with_timeout_ms(timeout_ms);
+    request.topic_data[0].partition_data[0].records = Some(bytes.into());
+    cluster.send_once(2, (client, 7), request)
+}
+
+#[test]
+fn sarama_is_told_from_kafkajs_by_its_time_out() {
+    assert_eq!([10_000, 30_000].map(first_write_after_an_abort_in_version_7), [AGAIN, Some(Ok(2))]);
+}
+
+/// `journal/bugs/renamed-sarama-passes-for-kafkajs.md`
+#[test]
+#[should_panic(expected = "it counts at once")]
+fn a_write_with_the_bytes_of_kafkajs_must_come_again_too() {
+    assert!(first_write_after_an_abort_in_version_7(5000) == AGAIN, "it counts at once");
+}
