@@ -144,6 +144,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [absent-replicas](absent-replicas.md): the same wait among replicas, and a restart that counts at once.
 - [check-of-absent-replicas](check-of-absent-replicas.md): an independent check of that.
 - [check-of-waits-and-histories](check-of-waits-and-histories.md): one of absent voters, ages, epochs and generations.
+- [check-of-clients-0.5.0](check-of-clients-0.5.0.md): one of stock clients, their groups and their admin calls.
 - [check-of-founding-and-copies](check-of-founding-and-copies.md): one of founding, copied folders, upgrades and listeners.
 - [check-of-fences-and-clients](check-of-fences-and-clients.md): one of late requests, passwords and quotas.
 - [check-of-one-round-and-transfers](check-of-one-round-and-transfers.md): one of writes in one round, transfers, reads at followers, erasure and the policy of health.
@@ -229,7 +230,9 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [check-of-share-groups](check-of-share-groups.md): queues through faults, compaction, lost logs and standbys.
 - [check-of-several-deciders](check-of-several-deciders.md): stock clients under faults, with deciders on threads, an upgrade, and groups that change their protocol.
 - [check-of-moving-deciders-and-the-upgrade](check-of-moving-deciders-and-the-upgrade.md): deciders that leave and come home under faults, the whole upgrade from 0.4.0, and why groups stand still.
+- [check-of-clients-0.5.0](check-of-clients-0.5.0.md), [check-of-tools-0.5.0](check-of-tools-0.5.0.md): the second independent check of 0.5.0.
 - [check-of-0.5.0](check-of-0.5.0.md): the audit and the records of clients after the last fixes, and many logs through power cuts on full disks.
+- [check-of-tools-0.5.0](check-of-tools-0.5.0.md): an independent one of backups, restores, tiered storage, upgrades and maintenance.
 - [load-generator](load-generator.md): thousands of producers, with every record checked.
 - [harder-target](harder-target.md): one command for dense brokers in three zones, and what its runs showed.
 - [independent-check](independent-check.md): real clients under random faults, the duplicates that only they showed, and a deadlock in librdkafka.
