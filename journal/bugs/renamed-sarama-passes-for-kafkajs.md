@@ -1,6 +1,6 @@
 # renamed-sarama-passes-for-kafkajs
 
-**Status:** open, not fixed. **Kind:** B.
+**Status:** open, no time. **Kind:** B.
 
 **Feature:** transactions. **Title:** An aborted write of an older Sarama can still be committed.
 
