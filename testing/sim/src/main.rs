@@ -28,6 +28,7 @@ const LEFT_TO_TESTS: &[&str] = &[
     "shares: a leader is fenced",
     "shares: a request gives up waiting for its coordinator",
     "shares: progress lies beyond the end of its log",
+    "storage: a pass waits until the log is told of its transactions",
 ];
 
 /// Runs simulated clusters through faults, and checks every promise.

@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
-use shoal_base::{Batch, Incarnation, LeaderEpoch, Marker, Offset, ProducerEpoch, Retention, Sequence, Skip};
+use shoal_base::{
+    Batch, Incarnation, LeaderEpoch, Marker, Offset, ProducerEpoch, Retention, Sequence, Skip, marks,
+};
 use shoal_records::{BatchBuilder, Codec, marker_batch, marker_of};
 use shoal_storage::{AbortedBatches, Generation, Log};
 
@@ -312,6 +314,7 @@ fn assert_is_compacted_rightly(copy: &mut Rig) {
 fn no_pass_begins_in_a_copy_that_may_have_missed_a_marker_until_it_is_corrected() {
     let (leader, mut copy, skips) = copy_without_a_commit();
     compact(&mut copy, &skips);
+    assert!(marks::times_reached("storage: a pass waits until the log is told of its transactions") > 0);
     correct(&mut copy, &leader);
     compact(&mut copy, &skips);
     assert_is_compacted_rightly(&mut copy);
