@@ -3,7 +3,7 @@
 Each has a file that tells how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. A bug's kind is (A) lost data, (B) a wrong answer,
 (C) a crash or hang, (D) a security hole, or (E) another broken promise. What is left of each is under [Known issues](../../docs/known-issues.md).
 
-## Fixed (789)
+## Fixed (795)
 
 - **Lost data:** [a-seed-outvotes-a-survivor](a-seed-outvotes-a-survivor.md), [abandoned-request](abandoned-request.md),
   [apply-deletes-records-that-the-file-keeps](apply-deletes-records-that-the-file-keeps.md),
@@ -535,21 +535,20 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [refused-voter-cannot-stand-in](refused-voter-cannot-stand-in.md), [two-of-three-return-in-vain](two-of-three-return-in-vain.md),
   [wiped-plus-dead-stops](wiped-plus-dead-stops.md).
 
-## There was no time for these (103)
+## There was no time for these (98)
 
 - **Lost data:** [another-kafka-brokers-retention-empties-the-copy](another-kafka-brokers-retention-empties-the-copy.md),
   [backup-prunes-the-last-copy-of-given-up-records](backup-prunes-the-last-copy-of-given-up-records.md),
   [claim-accepts-a-garbled-copy](claim-accepts-a-garbled-copy.md),
   [clone-on-the-same-machines-deletes-production-objects](clone-on-the-same-machines-deletes-production-objects.md),
   [clone-with-its-memory-is-the-original](clone-with-its-memory-is-the-original.md),
-  [full-disks-tear-a-confirmed-commit](full-disks-tear-a-confirmed-commit.md), [given-up-change-undoes-a-later-one](given-up-change-undoes-a-later-one.md),
+  [given-up-change-undoes-a-later-one](given-up-change-undoes-a-later-one.md),
   [join-through-a-balancer-forks-the-cluster](join-through-a-balancer-forks-the-cluster.md),
   [kafka-without-topic-ids-is-promoted-empty](kafka-without-topic-ids-is-promoted-empty.md),
   [mirror-drains-its-stage-over-a-hole](mirror-drains-its-stage-over-a-hole.md), [overlapping-backups-leave-none](overlapping-backups-leave-none.md),
   [planned-promotion-expires-what-a-group-has-yet-to-read](planned-promotion-expires-what-a-group-has-yet-to-read.md),
   [position-without-an-epoch-skips-new-records](position-without-an-epoch-skips-new-records.md),
   [quiet-producer-loses-confirmed-records](quiet-producer-loses-confirmed-records.md),
-  [rebuilt-copy-compacts-a-committed-record-away](rebuilt-copy-compacts-a-committed-record-away.md),
   [recovered-sources-old-retention-empties-the-standby](recovered-sources-old-retention-empties-the-standby.md),
   [rehearsed-topic-passes-for-whole](rehearsed-topic-passes-for-whole.md),
   [restart-ages-records-after-an-unsteady-clock](restart-ages-records-after-an-unsteady-clock.md),
