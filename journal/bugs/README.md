@@ -3,10 +3,9 @@
 Each has a file that tells how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. A bug's kind is (A) lost data, (B) a wrong answer,
 (C) a crash or hang, (D) a security hole, or (E) another broken promise. What is left of each is under [Known issues](../../docs/known-issues.md).
 
-## Fixed (778)
+## Fixed (795)
 
 - **Lost data:** [a-seed-outvotes-a-survivor](a-seed-outvotes-a-survivor.md), [abandoned-request](abandoned-request.md),
-  [another-kafka-brokers-retention-empties-the-copy](another-kafka-brokers-retention-empties-the-copy.md),
   [apply-deletes-records-that-the-file-keeps](apply-deletes-records-that-the-file-keeps.md),
   [backup-amid-a-restore-takes-the-place-of-the-whole-topic](backup-amid-a-restore-takes-the-place-of-the-whole-topic.md),
   [backup-deletes-input-whose-output-it-lacks](backup-deletes-input-whose-output-it-lacks.md), [backup-from-when-alone](backup-from-when-alone.md),
@@ -15,12 +14,12 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [backup-of-a-standby-takes-the-unsafe-commit](backup-of-a-standby-takes-the-unsafe-commit.md),
   [backup-overlooks-a-compacted-topics-loss](backup-overlooks-a-compacted-topics-loss.md),
   [backup-overlooks-a-lost-partition](backup-overlooks-a-lost-partition.md), [backup-overlooks-a-lost-topic](backup-overlooks-a-lost-topic.md),
+  [bad-job-takes-its-neighbours-along](bad-job-takes-its-neighbours-along.md),
   [bare-retention-deletes-without-a-question](bare-retention-deletes-without-a-question.md),
   [batch-behind-a-reused-sequence-confirms-it](batch-behind-a-reused-sequence-confirms-it.md),
   [claim-of-a-moved-store-forgets-what-is-to-be-set-aside](claim-of-a-moved-store-forgets-what-is-to-be-set-aside.md),
   [clock-set-back-and-forth](clock-set-back-and-forth.md), [clocks-reset-apart](clocks-reset-apart.md), [clocks-wrong-together](clocks-wrong-together.md),
   [clone-from-before-the-upgrade-deletes-production-objects](clone-from-before-the-upgrade-deletes-production-objects.md),
-  [clone-on-the-same-machines-deletes-production-objects](clone-on-the-same-machines-deletes-production-objects.md),
   [closed-file-hides-a-failed-write](closed-file-hides-a-failed-write.md),
   [closed-socket-repeats-its-acknowledgement](closed-socket-repeats-its-acknowledgement.md),
   [closed-source-confirms-a-write-under-way](closed-source-confirms-a-write-under-way.md), [comma-shortens-retention](comma-shortens-retention.md),
@@ -51,18 +50,19 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [forced-promotion-leaves-a-moved-group-past-the-end](forced-promotion-leaves-a-moved-group-past-the-end.md),
   [forgotten-fence-lets-a-request-through](forgotten-fence-lets-a-request-through.md),
   [forgotten-history-serves-leftovers](forgotten-history-serves-leftovers.md), [forgotten-retention-destroys-records](forgotten-retention-destroys-records.md),
-  [franz-go-deletes-two-topics](franz-go-deletes-two-topics.md),
+  [franz-go-deletes-two-topics](franz-go-deletes-two-topics.md), [full-disks-tear-a-confirmed-commit](full-disks-tear-a-confirmed-commit.md),
   [full-follower-lets-retention-tear-a-transaction](full-follower-lets-retention-tear-a-transaction.md),
   [given-up-change-behind-a-backlog](given-up-change-behind-a-backlog.md),
   [given-up-deletion-beside-a-held-creation](given-up-deletion-beside-a-held-creation.md), [given-up-group-deletion](given-up-group-deletion.md),
+  [given-up-reset-of-a-share-group-undoes-a-later-one](given-up-reset-of-a-share-group-undoes-a-later-one.md),
   [group-that-moves-without-a-mirror-loses-its-place](group-that-moves-without-a-mirror-loses-its-place.md), [healthy-from-the-past](healthy-from-the-past.md),
-  [kafka-without-topic-ids-is-promoted-empty](kafka-without-topic-ids-is-promoted-empty.md),
   [kafkajs-with-new-connections-loses-records](kafkajs-with-new-connections-loses-records.md),
   [keep-deletes-the-newer-of-two-backups](keep-deletes-the-newer-of-two-backups.md), [killed-in-recovery](killed-in-recovery.md),
   [lagging-follower-of-kafka-hides-confirmed-output](lagging-follower-of-kafka-hides-confirmed-output.md),
   [last-count-of-frames-is-lost](last-count-of-frames-is-lost.md), [last-decision-goes-unseen](last-decision-goes-unseen.md),
   [last-releases-tool-promotes-past-the-safe-commit](last-releases-tool-promotes-past-the-safe-commit.md),
-  [last-second-cut-without-alarm](last-second-cut-without-alarm.md), [last-write-damaged](last-write-damaged.md), [late-mount](late-mount.md),
+  [last-second-cut-without-alarm](last-second-cut-without-alarm.md), [last-write-damaged](last-write-damaged.md),
+  [late-abort-through-haproxy-tears-a-confirmed-commit](late-abort-through-haproxy-tears-a-confirmed-commit.md), [late-mount](late-mount.md),
   [late-mount-hides-records](late-mount-hides-records.md), [late-request-compacts-a-promoted-copy](late-request-compacts-a-promoted-copy.md),
   [later-promotion-undoes-a-forced-ones-take-back](later-promotion-undoes-a-forced-ones-take-back.md),
   [librdkafkas-broker-list-leads-to-another-cluster](librdkafkas-broker-list-leads-to-another-cluster.md),
@@ -74,8 +74,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [lost-topic-passes-for-a-deleted-one](lost-topic-passes-for-a-deleted-one.md), [mending-destroys-the-good-copy](mending-destroys-the-good-copy.md),
   [metadata-goes-back](metadata-goes-back.md), [mirror-copies-another-clusters-commits](mirror-copies-another-clusters-commits.md),
   [mirror-copies-commits-of-a-partition-that-has-parted](mirror-copies-commits-of-a-partition-that-has-parted.md),
-  [mirror-drains-its-stage-over-a-hole](mirror-drains-its-stage-over-a-hole.md),
   [mirror-overwrites-a-commit-of-a-group-that-has-moved](mirror-overwrites-a-commit-of-a-group-that-has-moved.md), [missing-journal](missing-journal.md),
+  [misspelt-bootstrap-leads-to-another-cluster](misspelt-bootstrap-leads-to-another-cluster.md),
   [monitor-hides-a-moved-transactional-group](monitor-hides-a-moved-transactional-group.md),
   [monitor-makes-a-moved-group-skip-work](monitor-makes-a-moved-group-skip-work.md), [most-brokers-keep-the-old-store](most-brokers-keep-the-old-store.md),
   [moved-group-is-forgotten-in-a-failover](moved-group-is-forgotten-in-a-failover.md), [moved-group-outruns-its-output](moved-group-outruns-its-output.md),
@@ -94,23 +94,18 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [other-contents-pass-for-a-retry](other-contents-pass-for-a-retry.md),
   [output-after-a-transactions-offsets-is-lost](output-after-a-transactions-offsets-is-lost.md),
   [output-to-a-topic-made-anew-passes-for-copied](output-to-a-topic-made-anew-passes-for-copied.md),
-  [overlapping-backups-leave-none](overlapping-backups-leave-none.md),
   [override-prefers-a-tail-that-nobody-acknowledged](override-prefers-a-tail-that-nobody-acknowledged.md),
-  [override-trusts-another-history](override-trusts-another-history.md),
-  [planned-promotion-expires-what-a-group-has-yet-to-read](planned-promotion-expires-what-a-group-has-yet-to-read.md),
-  [planned-promotion-trims-held-input](planned-promotion-trims-held-input.md), [producer-clock-deletes-early](producer-clock-deletes-early.md),
-  [producer-id-after-take-over](producer-id-after-take-over.md),
+  [override-trusts-another-history](override-trusts-another-history.md), [planned-promotion-trims-held-input](planned-promotion-trims-held-input.md),
+  [producer-clock-deletes-early](producer-clock-deletes-early.md), [producer-id-after-take-over](producer-id-after-take-over.md),
   [promote-leaves-out-a-partition-that-is-added-meanwhile](promote-leaves-out-a-partition-that-is-added-meanwhile.md),
   [promote-misses-a-slow-writer](promote-misses-a-slow-writer.md), [promotion-drops-changes-made-meanwhile](promotion-drops-changes-made-meanwhile.md),
   [promotion-expires-the-input-that-was-held](promotion-expires-the-input-that-was-held.md),
   [promotion-trims-a-held-tiered-input](promotion-trims-a-held-tiered-input.md), [raise-leaves-compaction-unlimited](raise-leaves-compaction-unlimited.md),
   [read-error-while-setting-aside](read-error-while-setting-aside.md), [read-errors-for-a-moment](read-errors-for-a-moment.md),
-  [read-seek-is-lost-in-a-promotion](read-seek-is-lost-in-a-promotion.md),
-  [recent-rollback-is-unseen-beside-whole-metadata](recent-rollback-is-unseen-beside-whole-metadata.md),
-  [recovered-sources-old-retention-empties-the-standby](recovered-sources-old-retention-empties-the-standby.md), [recreated-topic](recreated-topic.md),
+  [rebuilt-copy-compacts-a-committed-record-away](rebuilt-copy-compacts-a-committed-record-away.md),
+  [recent-rollback-is-unseen-beside-whole-metadata](recent-rollback-is-unseen-beside-whole-metadata.md), [recreated-topic](recreated-topic.md),
   [refused-bytes-expire-records](refused-bytes-expire-records.md), [refused-restore-deletes-live-records](refused-restore-deletes-live-records.md),
-  [rehearsed-topic-passes-for-whole](rehearsed-topic-passes-for-whole.md), [remade-output-makes-a-commit-safe](remade-output-makes-a-commit-safe.md),
-  [reminder-makes-kafkajs-lose-records](reminder-makes-kafkajs-lose-records.md),
+  [remade-output-makes-a-commit-safe](remade-output-makes-a-commit-safe.md), [reminder-makes-kafkajs-lose-records](reminder-makes-kafkajs-lose-records.md),
   [repeated-command-shortens-a-later-retention](repeated-command-shortens-a-later-retention.md),
   [replaced-copy-serves-an-aborted-record](replaced-copy-serves-an-aborted-record.md),
   [restart-ends-doubt-of-leap-forward](restart-ends-doubt-of-leap-forward.md),
@@ -124,7 +119,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [scrub-and-move-read-only-the-cache](scrub-and-move-read-only-the-cache.md), [seal-can-be-forged](seal-can-be-forged.md),
   [seal-of-a-known-file-can-be-forged](seal-of-a-known-file-can-be-forged.md), [second-mirror-compacts-a-copy](second-mirror-compacts-a-copy.md),
   [send-after-a-refusal-commits-half-a-transaction](send-after-a-refusal-commits-half-a-transaction.md),
-  [set-aside-stops-at-damage](set-aside-stops-at-damage.md), [short-disk-forgets-it](short-disk-forgets-it.md),
+  [set-aside-stops-at-damage](set-aside-stops-at-damage.md),
+  [share-group-skips-new-records-of-a-tiered-topic](share-group-skips-new-records-of-a-tiered-topic.md), [short-disk-forgets-it](short-disk-forgets-it.md),
   [short-retention-is-held-behind-a-read](short-retention-is-held-behind-a-read.md),
   [single-copy-deletes-input-whose-output-it-lacks](single-copy-deletes-input-whose-output-it-lacks.md), [single-copy-unmounted](single-copy-unmounted.md),
   [small-hole-deletes-input-early](small-hole-deletes-input-early.md),
@@ -132,7 +128,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [stale-broker-of-kafka-misleads-a-mirror](stale-broker-of-kafka-misleads-a-mirror.md), [stale-compaction](stale-compaction.md),
   [stale-compaction-lag](stale-compaction-lag.md), [stale-plan-compacts-a-copy](stale-plan-compacts-a-copy.md),
   [stale-proof-after-a-freeze](stale-proof-after-a-freeze.md), [stale-retention](stale-retention.md), [stale-safe-commit](stale-safe-commit.md),
-  [stand-in-expires-early](stand-in-expires-early.md), [standby-compacts-input-whose-output-it-lacks](standby-compacts-input-whose-output-it-lacks.md),
+  [stalled-leader-drops-a-dead-letter](stalled-leader-drops-a-dead-letter.md), [stand-in-expires-early](stand-in-expires-early.md),
+  [standby-compacts-input-whose-output-it-lacks](standby-compacts-input-whose-output-it-lacks.md),
   [standby-compacts-what-the-source-keeps](standby-compacts-what-the-source-keeps.md),
   [standby-deletes-input-after-an-hour](standby-deletes-input-after-an-hour.md),
   [standby-deletes-input-whose-output-it-lacks](standby-deletes-input-whose-output-it-lacks.md),
@@ -149,7 +146,10 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [twin-unseats-live-broker](twin-unseats-live-broker.md), [twins-of-every-replica-free-a-name](twins-of-every-replica-free-a-name.md),
   [two-flipped-bits](two-flipped-bits.md), [two-histories-one-epoch](two-histories-one-epoch.md), [two-old-disks-outvote](two-old-disks-outvote.md),
   [undated-beside-old](undated-beside-old.md), [unlisted-topic-passes-for-deleted](unlisted-topic-passes-for-deleted.md),
-  [uploaded-records-are-given-up](uploaded-records-are-given-up.md), [yield-to-a-blank-copy](yield-to-a-blank-copy.md),
+  [uploaded-records-are-given-up](uploaded-records-are-given-up.md),
+  [user-who-may-not-read-a-queue-has-its-records-given-up](user-who-may-not-read-a-queue-has-its-records-given-up.md),
+  [waiting-dead-letters-are-dropped](waiting-dead-letters-are-dropped.md), [yield-to-a-blank-copy](yield-to-a-blank-copy.md),
+  [zero-hours-empty-topics-amid-an-upgrade](zero-hours-empty-topics-amid-an-upgrade.md),
   [zero-hours-of-retention-are-set-without-a-question](zero-hours-of-retention-are-set-without-a-question.md), [zeroed-journal](zeroed-journal.md).
 - **Wrong answers:** [abort-of-a-committed-transaction-succeeds](abort-of-a-committed-transaction-succeeds.md),
   [aborted-offsets-count-over-an-open-socket](aborted-offsets-count-over-an-open-socket.md),
@@ -170,14 +170,15 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [coordinator-has-not-heard-of-a-closing](coordinator-has-not-heard-of-a-closing.md),
   [copy-lacks-a-marker-that-was-given-up](copy-lacks-a-marker-that-was-given-up.md),
   [copy-of-a-forced-tier-guesses-outcomes](copy-of-a-forced-tier-guesses-outcomes.md),
-  [copy-of-kafka-3-0-joins-two-topics](copy-of-kafka-3-0-joins-two-topics.md), [delete-all-at-old-leader](delete-all-at-old-leader.md),
-  [deleted-acls-misreported](deleted-acls-misreported.md), [deleted-commits-stay-in-the-copy](deleted-commits-stay-in-the-copy.md),
-  [deleted-promoted-topic-comes-back](deleted-promoted-topic-comes-back.md),
+  [dead-letter-copies-a-deleted-record](dead-letter-copies-a-deleted-record.md), [dead-letter-is-dated-by-one-clock](dead-letter-is-dated-by-one-clock.md),
+  [delete-all-at-old-leader](delete-all-at-old-leader.md), [deleted-acls-misreported](deleted-acls-misreported.md),
+  [deleted-commits-stay-in-the-copy](deleted-commits-stay-in-the-copy.md),
   [deleted-records-return-after-two-overrides](deleted-records-return-after-two-overrides.md), [deleted-yet-confirmed](deleted-yet-confirmed.md),
   [deletion-that-no-replica-reports-is-forgotten](deletion-that-no-replica-reports-is-forgotten.md),
   [deposed-leader-answers-a-session-with-no-news](deposed-leader-answers-a-session-with-no-news.md),
   [deposed-leader-describes-no-transaction](deposed-leader-describes-no-transaction.md), [deposed-leader-knows-no-epoch](deposed-leader-knows-no-epoch.md),
   [deposed-leader-takes-a-commit-back](deposed-leader-takes-a-commit-back.md), [deposed-leader-tells-an-old-end](deposed-leader-tells-an-old-end.md),
+  [deposed-leader-tells-too-small-a-share-lag](deposed-leader-tells-too-small-a-share-lag.md),
   [drain-overlooks-set-aside-records](drain-overlooks-set-aside-records.md), [drained-too-soon](drained-too-soon.md),
   [drills-abort-hides-productions-commit](drills-abort-hides-productions-commit.md),
   [drills-objects-bring-deleted-records-back](drills-objects-bring-deleted-records-back.md),
@@ -198,14 +199,16 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [given-up-transaction-state](given-up-transaction-state.md), [given-up-twin-is-served-for-a-lost-object](given-up-twin-is-served-for-a-lost-object.md),
   [greatest-time-gone](greatest-time-gone.md), [greatest-time-names-a-record-with-another-time](greatest-time-names-a-record-with-another-time.md),
   [group-hides-refusal](group-hides-refusal.md), [group-stuck-before-its-first-commit](group-stuck-before-its-first-commit.md),
-  [groups-vanish-while-moving](groups-vanish-while-moving.md), [healthy-while-no-write-is-taken](healthy-while-no-write-is-taken.md),
+  [groups-vanish-while-moving](groups-vanish-while-moving.md), [growth-of-two-topics-is-called-invalid](growth-of-two-topics-is-called-invalid.md),
+  [healthy-while-no-write-is-taken](healthy-while-no-write-is-taken.md),
   [held-commit-drops-a-later-transactions-offsets](held-commit-drops-a-later-transactions-offsets.md), [hidden-topic-expels](hidden-topic-expels.md),
   [idle-share-group-skips-new-records](idle-share-group-skips-new-records.md), [inquest-decides-on-a-guess](inquest-decides-on-a-guess.md),
   [joins-another-cluster](joins-another-cluster.md), [json-mangles-bytes](json-mangles-bytes.md),
   [kafka-go-lists-some-groups-without-an-error](kafka-go-lists-some-groups-without-an-error.md),
   [kafkas-older-markers-are-tied-by-clocks](kafkas-older-markers-are-tied-by-clocks.md), [keyless-kafkajs-stores-twice](keyless-kafkajs-stores-twice.md),
+  [lag-leaves-out-an-added-partition](lag-leaves-out-an-added-partition.md),
   [lagging-follower-of-kafka-loses-a-confirmed-offset](lagging-follower-of-kafka-loses-a-confirmed-offset.md),
-  [lagging-follower-of-kafka-tears-a-transaction](lagging-follower-of-kafka-tears-a-transaction.md),
+  [lagging-follower-of-kafka-tears-a-transaction](lagging-follower-of-kafka-tears-a-transaction.md), [large-apply-fences-itself](large-apply-fences-itself.md),
   [last-records-are-counted-as-offsets](last-records-are-counted-as-offsets.md),
   [last-records-are-counted-from-an-open-transaction](last-records-are-counted-from-an-open-transaction.md),
   [late-garbled-upload-hides-its-sound-twin](late-garbled-upload-hides-its-sound-twin.md),
@@ -241,12 +244,12 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [promote-forgets-a-flaw-once-compaction-ends](promote-forgets-a-flaw-once-compaction-ends.md),
   [promote-keeps-a-commit-that-the-source-has-deleted](promote-keeps-a-commit-that-the-source-has-deleted.md),
   [promotion-overlooks-a-first-commit-at-kafka](promotion-overlooks-a-first-commit-at-kafka.md),
-  [promotion-vouches-for-what-the-standby-has-lost](promotion-vouches-for-what-the-standby-has-lost.md),
   [queued-commit-undoes-a-later-transaction](queued-commit-undoes-a-later-transaction.md), [quota-refuses-writes](quota-refuses-writes.md),
   [ready-though-out-of-sync](ready-though-out-of-sync.md), [ready-while-leaving-copy-is-empty](ready-while-leaving-copy-is-empty.md),
-  [real-stores-differ](real-stores-differ.md), [recreated-for-producer](recreated-for-producer.md),
-  [redone-write-lets-an-aborted-one-in](redone-write-lets-an-aborted-one-in.md), [regrown-partition-inherits-a-commit](regrown-partition-inherits-a-commit.md),
-  [removed-file-raises-alarm](removed-file-raises-alarm.md), [reopened-topic-passes-for-copied](reopened-topic-passes-for-copied.md),
+  [real-stores-differ](real-stores-differ.md),
+  [records-that-are-written-again-lose-their-carriage-returns](records-that-are-written-again-lose-their-carriage-returns.md),
+  [recreated-for-producer](recreated-for-producer.md), [redone-write-lets-an-aborted-one-in](redone-write-lets-an-aborted-one-in.md),
+  [regrown-partition-inherits-a-commit](regrown-partition-inherits-a-commit.md), [removed-file-raises-alarm](removed-file-raises-alarm.md),
   [repeated-forced-promotion-forgets-its-doubts](repeated-forced-promotion-forgets-its-doubts.md),
   [replay-revives-aborted-records](replay-revives-aborted-records.md), [restart-forgets-damage](restart-forgets-damage.md),
   [restore-claims-an-earlier-backups-commits](restore-claims-an-earlier-backups-commits.md),
@@ -255,7 +258,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [restore-strands-consumers](restore-strands-consumers.md), [retry-with-another-header-is-stored-twice](retry-with-another-header-is-stored-twice.md),
   [returning-leader-takes-an-aborted-write](returning-leader-takes-an-aborted-write.md), [right-password-called-wrong](right-password-called-wrong.md),
   [safe-commit-has-the-newest-ones-metadata](safe-commit-has-the-newest-ones-metadata.md),
-  [sarama-lists-topics-without-their-configs](sarama-lists-topics-without-their-configs.md), [seed-is-replaced](seed-is-replaced.md),
+  [sarama-lists-topics-without-their-configs](sarama-lists-topics-without-their-configs.md),
+  [saramas-aborted-write-is-committed](saramas-aborted-write-is-committed.md), [seed-is-replaced](seed-is-replaced.md),
   [shut-out-yet-healthy](shut-out-yet-healthy.md), [slow-answers-stamp-early](slow-answers-stamp-early.md), [stale-delete-records](stale-delete-records.md),
   [stale-descriptions](stale-descriptions.md), [stale-leader-resets-consumer](stale-leader-resets-consumer.md), [stale-losses](stale-losses.md),
   [standby-aborts-a-committed-tombstone](standby-aborts-a-committed-tombstone.md), [standby-commits-an-aborted-record](standby-commits-an-aborted-record.md),
@@ -279,10 +283,11 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [abort-after-a-lost-request-ends-librdkafka](abort-after-a-lost-request-ends-librdkafka.md),
   [abort-of-librdkafka-stalls-the-next-transaction](abort-of-librdkafka-stalls-the-next-transaction.md),
   [arrival-cannot-reach-leader](arrival-cannot-reach-leader.md), [assignments-pass-the-limit-of-groups](assignments-pass-the-limit-of-groups.md),
-  [batch-outlasts-link](batch-outlasts-link.md), [blocked-log](blocked-log.md),
-  [busy-partition-hides-a-quiet-ones-end](busy-partition-hides-a-quiet-ones-end.md), [clean-stop-lists-no-brokers](clean-stop-lists-no-brokers.md),
-  [colliding-producer-ids](colliding-producer-ids.md), [compaction-blocks-other-topics](compaction-blocks-other-topics.md),
-  [compaction-of-large-keys](compaction-of-large-keys.md), [consume-waits-for-ever](consume-waits-for-ever.md),
+  [bad-sector-ends-a-broker-after-every-start](bad-sector-ends-a-broker-after-every-start.md), [batch-outlasts-link](batch-outlasts-link.md),
+  [blocked-log](blocked-log.md), [busy-partition-hides-a-quiet-ones-end](busy-partition-hides-a-quiet-ones-end.md),
+  [clean-stop-lists-no-brokers](clean-stop-lists-no-brokers.md), [colliding-producer-ids](colliding-producer-ids.md),
+  [compaction-blocks-other-topics](compaction-blocks-other-topics.md), [compaction-of-large-keys](compaction-of-large-keys.md),
+  [consume-waits-for-ever](consume-waits-for-ever.md),
   [copy-of-a-compacted-topic-has-a-transaction-that-never-ends](copy-of-a-compacted-topic-has-a-transaction-that-never-ends.md),
   [corrupt-file-holds-scrub-and-start](corrupt-file-holds-scrub-and-start.md), [costly-start](costly-start.md),
   [cut-off-broker-keeps-kafka-go-out](cut-off-broker-keeps-kafka-go-out.md), [cut-off-broker-keeps-new-clients-out](cut-off-broker-keeps-new-clients-out.md),
@@ -290,13 +295,12 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [damaged-leader-yields-in-vain](damaged-leader-yields-in-vain.md),
   [dashboard-ends-a-broker-at-its-limit-on-tasks](dashboard-ends-a-broker-at-its-limit-on-tasks.md),
   [dead-member-outlives-moves](dead-member-outlives-moves.md), [delay-finer-than-the-clock](delay-finer-than-the-clock.md),
-  [deletion-on-full-disk-hangs](deletion-on-full-disk-hangs.md), [demoted-while-moving](demoted-while-moving.md),
-  [deposed-leader-awaits-an-answer](deposed-leader-awaits-an-answer.md), [drain-of-a-live-broker-never-ends](drain-of-a-live-broker-never-ends.md),
-  [drain-waits-for-ever](drain-waits-for-ever.md), [emptied-batch-makes-old-kafka-python-throw](emptied-batch-makes-old-kafka-python-throw.md),
-  [far-admin-row-times-out](far-admin-row-times-out.md), [few-files](few-files.md), [folder-object-stops-all-emptying](folder-object-stops-all-emptying.md),
-  [follow-after-grow](follow-after-grow.md), [follow-recreated](follow-recreated.md),
-  [follower-strands-a-consumer-of-uploaded-records](follower-strands-a-consumer-of-uploaded-records.md),
-  [forced-leader-at-a-standby-bars-its-promotion](forced-leader-at-a-standby-bars-its-promotion.md),
+  [deleted-topic-stops-all-compaction](deleted-topic-stops-all-compaction.md), [deletion-on-full-disk-hangs](deletion-on-full-disk-hangs.md),
+  [demoted-while-moving](demoted-while-moving.md), [deposed-leader-awaits-an-answer](deposed-leader-awaits-an-answer.md),
+  [drain-of-a-live-broker-never-ends](drain-of-a-live-broker-never-ends.md), [drain-waits-for-ever](drain-waits-for-ever.md),
+  [emptied-batch-makes-old-kafka-python-throw](emptied-batch-makes-old-kafka-python-throw.md), [far-admin-row-times-out](far-admin-row-times-out.md),
+  [few-files](few-files.md), [folder-object-stops-all-emptying](folder-object-stops-all-emptying.md), [follow-after-grow](follow-after-grow.md),
+  [follow-recreated](follow-recreated.md), [follower-strands-a-consumer-of-uploaded-records](follower-strands-a-consumer-of-uploaded-records.md),
   [full-follower-takes-the-overhang](full-follower-takes-the-overhang.md), [full-reads](full-reads.md),
   [full-store-is-never-emptied-after-a-restart](full-store-is-never-emptied-after-a-restart.md), [full-then-retention](full-then-retention.md),
   [greatest-time-scans-the-store](greatest-time-scans-the-store.md), [half-deaf-voter](half-deaf-voter.md),
@@ -306,12 +310,11 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [hung-reads-stall-a-comparison](hung-reads-stall-a-comparison.md), [hung-voter-keeps-a-useless-leader](hung-voter-keeps-a-useless-leader.md),
   [idempotent-kafkajs-stands-still](idempotent-kafkajs-stands-still.md), [idle-leader-stays](idle-leader-stays.md),
   [idle-partition-behind-a-cut-link-fails-every-fetch](idle-partition-behind-a-cut-link-fails-every-fetch.md), [interface-made-anew](interface-made-anew.md),
-  [kafka-3-on-zookeeper-cannot-be-mirrored](kafka-3-on-zookeeper-cannot-be-mirrored.md),
   [kafka-go-stops-at-emptied-batches](kafka-go-stops-at-emptied-batches.md),
   [kafkajs-cannot-read-a-whole-partition-without-a-controller](kafkajs-cannot-read-a-whole-partition-without-a-controller.md),
   [kafkajs-is-shut-out-without-a-controller](kafkajs-is-shut-out-without-a-controller.md),
   [kafkajs-stops-at-emptied-batches](kafkajs-stops-at-emptied-batches.md), [kafkajs-stops-reading-after-a-cut](kafkajs-stops-reading-after-a-cut.md),
-  [killed-follower-strands-kafkajs](killed-follower-strands-kafkajs.md),
+  [killed-follower-strands-kafkajs](killed-follower-strands-kafkajs.md), [large-poll-is-never-acknowledged](large-poll-is-never-acknowledged.md),
   [last-records-wait-for-each-open-transaction](last-records-wait-for-each-open-transaction.md),
   [late-heartbeat-undoes-a-later-subscription](late-heartbeat-undoes-a-later-subscription.md),
   [late-replica-of-a-newly-tiered-topic-needs-the-store](late-replica-of-a-newly-tiered-topic-needs-the-store.md),
@@ -331,6 +334,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [odd-answer-to-a-deletion-ends-brokers](odd-answer-to-a-deletion-ends-brokers.md), [odd-session-hangs-broker](odd-session-hangs-broker.md),
   [old-broker-answers-a-detour](old-broker-answers-a-detour.md),
   [one-cut-link-holds-readers-past-the-time-out](one-cut-link-holds-readers-past-the-time-out.md),
+  [one-cut-link-stops-dead-letters](one-cut-link-stops-dead-letters.md),
   [one-offset-delete-stalls-the-coordinator](one-offset-delete-stalls-the-coordinator.md),
   [one-refusal-stops-an-older-sarama](one-refusal-stops-an-older-sarama.md),
   [open-transaction-keeps-a-full-cluster-full](open-transaction-keeps-a-full-cluster-full.md),
@@ -363,28 +367,35 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [young-store-without-checkpoints-cannot-start](young-store-without-checkpoints-cannot-start.md).
 - **Security holes:** [acl-remove-takes-both](acl-remove-takes-both.md), [admin-answers-uncharged](admin-answers-uncharged.md),
   [apply-that-waited-at-its-question-grants-what-no-file-does](apply-that-waited-at-its-question-grants-what-no-file-does.md),
-  [audit-lines-are-lost](audit-lines-are-lost.md), [carriage-returns-hide-a-files-settings](carriage-returns-hide-a-files-settings.md),
-  [certificates-cannot-be-revoked](certificates-cannot-be-revoked.md), [certificates-go-by-one-clock](certificates-go-by-one-clock.md),
-  [config-value-forges-an-audit-line](config-value-forges-an-audit-line.md), [costly-chain](costly-chain.md), [crowd-lock-out](crowd-lock-out.md),
-  [crowded-dashboard](crowded-dashboard.md), [cut-off-broker-keeps-acls](cut-off-broker-keeps-acls.md),
-  [data-folder-is-open-to-all](data-folder-is-open-to-all.md), [deleted-groups-leave-no-audit-line](deleted-groups-leave-no-audit-line.md),
+  [audit-lines-are-lost](audit-lines-are-lost.md),
+  [audit-log-lacks-outcomes-and-denials-of-share-groups](audit-log-lacks-outcomes-and-denials-of-share-groups.md),
+  [carriage-returns-hide-a-files-settings](carriage-returns-hide-a-files-settings.md), [certificates-cannot-be-revoked](certificates-cannot-be-revoked.md),
+  [certificates-go-by-one-clock](certificates-go-by-one-clock.md), [config-value-forges-an-audit-line](config-value-forges-an-audit-line.md),
+  [costly-chain](costly-chain.md), [crowd-lock-out](crowd-lock-out.md), [crowded-dashboard](crowded-dashboard.md),
+  [cut-off-broker-keeps-acls](cut-off-broker-keeps-acls.md), [data-folder-is-open-to-all](data-folder-is-open-to-all.md),
+  [dead-letters-reach-a-user-who-may-not-read-their-topic](dead-letters-reach-a-user-who-may-not-read-their-topic.md),
+  [dead-letters-stall-their-broker](dead-letters-stall-their-broker.md), [deleted-groups-leave-no-audit-line](deleted-groups-leave-no-audit-line.md),
   [deleted-onlooker](deleted-onlooker.md), [deleted-user-reads-behind-a-cut](deleted-user-reads-behind-a-cut.md),
   [deleted-user-stays-in](deleted-user-stays-in.md),
   [denial-by-kafkas-name-for-a-certificate-does-not-bind](denial-by-kafkas-name-for-a-certificate-does-not-bind.md),
   [denial-with-kafkas-escapes-does-not-bind](denial-with-kafkas-escapes-does-not-bind.md), [free-answers](free-answers.md),
-  [hook-sees-secrets](hook-sees-secrets.md), [login-outlasts-password](login-outlasts-password.md),
-  [mirror-copies-an-allow-without-its-deny](mirror-copies-an-allow-without-its-deny.md),
+  [group-configs-stop-changes-of-passwords](group-configs-stop-changes-of-passwords.md), [hook-sees-secrets](hook-sees-secrets.md),
+  [login-outlasts-password](login-outlasts-password.md), [mirror-copies-an-allow-without-its-deny](mirror-copies-an-allow-without-its-deny.md),
   [mirror-removes-a-deny-and-keeps-its-allow](mirror-removes-a-deny-and-keeps-its-allow.md), [nobody-demotes](nobody-demotes.md),
   [old-password-stays](old-password-stays.md), [one-clock-decides-logins-while-a-broker-is-down](one-clock-decides-logins-while-a-broker-is-down.md),
-  [one-open-broker](one-open-broker.md), [one-slow-clock-lets-an-expired-token-in](one-slow-clock-lets-an-expired-token-in.md),
+  [one-note-of-flaws-takes-gigabytes](one-note-of-flaws-takes-gigabytes.md), [one-open-broker](one-open-broker.md),
+  [one-slow-clock-lets-an-expired-token-in](one-slow-clock-lets-an-expired-token-in.md),
   [one-visitor-shuts-the-others-out](one-visitor-shuts-the-others-out.md), [other-user-writes-into-a-transaction](other-user-writes-into-a-transaction.md),
   [pages-show-groups-to-a-denied-host](pages-show-groups-to-a-denied-host.md), [pages-show-lag-to-a-denied-host](pages-show-lag-to-a-denied-host.md),
   [pinned-answers](pinned-answers.md), [pinned-requests](pinned-requests.md), [plain-lock-out](plain-lock-out.md), [quota-evaded](quota-evaded.md),
   [quota-of-another](quota-of-another.md), [reader-demotes](reader-demotes.md), [revoked-admin](revoked-admin.md),
   [second-settings-file-is-not-read](second-settings-file-is-not-read.md),
   [second-whole-restore-brings-a-deleted-user-back](second-whole-restore-brings-a-deleted-user-back.md),
+  [share-fetch-gives-records-after-the-right-is-gone](share-fetch-gives-records-after-the-right-is-gone.md),
+  [share-session-of-unknown-partitions-stalls-its-broker](share-session-of-unknown-partitions-stalls-its-broker.md),
   [standby-keeps-a-deleted-user](standby-keeps-a-deleted-user.md), [starred-deny-of-a-file-denies-nothing](starred-deny-of-a-file-denies-nothing.md),
-  [stranger-demotes](stranger-demotes.md), [super-user-by-kafkas-name-is-bound](super-user-by-kafkas-name-is-bound.md),
+  [starred-prefix-of-groups-denies-nothing](starred-prefix-of-groups-denies-nothing.md), [stranger-demotes](stranger-demotes.md),
+  [super-user-by-kafkas-name-is-bound](super-user-by-kafkas-name-is-bound.md), [user-of-one-group-stops-the-mirror](user-of-one-group-stops-the-mirror.md),
   [withdrawn-last-key-goes-on-working](withdrawn-last-key-goes-on-working.md).
 - **Other broken promises:** [added-partitions-fail-a-send-of-kafkajs](added-partitions-fail-a-send-of-kafkajs.md),
   [advice-after-a-failed-login-leads-nowhere](advice-after-a-failed-login-leads-nowhere.md), [anchors-window](anchors-window.md),
@@ -488,8 +499,9 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [user-stops-restarts](user-stops-restarts.md), [voter-killed-amid-a-rewrite-is-a-suspect](voter-killed-amid-a-rewrite-is-a-suspect.md),
   [woken-broker-says-ready](woken-broker-says-ready.md), [wrong-advice](wrong-advice.md), [young-gap](young-gap.md).
 
-## Partly fixed (31)
+## Partly fixed (32)
 
+- **Wrong answers:** [second-given-up-offsets-count](second-given-up-offsets-count.md).
 - **Crashes and hangs:** [client-of-a-whole-minority-stays](client-of-a-whole-minority-stays.md),
   [full-cluster-cannot-end-a-transaction](full-cluster-cannot-end-a-transaction.md), [full-cluster-stays-full](full-cluster-stays-full.md),
   [full-restart-hides-the-tail](full-restart-hides-the-tail.md), [leader-dies-just-after-a-blackout](leader-dies-just-after-a-blackout.md),
@@ -523,62 +535,62 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [refused-voter-cannot-stand-in](refused-voter-cannot-stand-in.md), [two-of-three-return-in-vain](two-of-three-return-in-vain.md),
   [wiped-plus-dead-stops](wiped-plus-dead-stops.md).
 
-## There was no time for these (106)
+## There was no time for these (98)
 
-- **Lost data:** [backup-prunes-the-last-copy-of-given-up-records](backup-prunes-the-last-copy-of-given-up-records.md),
-  [bad-job-takes-its-neighbours-along](bad-job-takes-its-neighbours-along.md), [claim-accepts-a-garbled-copy](claim-accepts-a-garbled-copy.md),
+- **Lost data:** [another-kafka-brokers-retention-empties-the-copy](another-kafka-brokers-retention-empties-the-copy.md),
+  [backup-prunes-the-last-copy-of-given-up-records](backup-prunes-the-last-copy-of-given-up-records.md),
+  [claim-accepts-a-garbled-copy](claim-accepts-a-garbled-copy.md),
+  [clone-on-the-same-machines-deletes-production-objects](clone-on-the-same-machines-deletes-production-objects.md),
   [clone-with-its-memory-is-the-original](clone-with-its-memory-is-the-original.md),
-  [full-disks-tear-a-confirmed-commit](full-disks-tear-a-confirmed-commit.md), [given-up-change-undoes-a-later-one](given-up-change-undoes-a-later-one.md),
-  [given-up-reset-of-a-share-group-undoes-a-later-one](given-up-reset-of-a-share-group-undoes-a-later-one.md),
+  [given-up-change-undoes-a-later-one](given-up-change-undoes-a-later-one.md),
   [join-through-a-balancer-forks-the-cluster](join-through-a-balancer-forks-the-cluster.md),
-  [late-abort-through-haproxy-tears-a-confirmed-commit](late-abort-through-haproxy-tears-a-confirmed-commit.md),
+  [kafka-without-topic-ids-is-promoted-empty](kafka-without-topic-ids-is-promoted-empty.md),
+  [mirror-drains-its-stage-over-a-hole](mirror-drains-its-stage-over-a-hole.md), [overlapping-backups-leave-none](overlapping-backups-leave-none.md),
+  [planned-promotion-expires-what-a-group-has-yet-to-read](planned-promotion-expires-what-a-group-has-yet-to-read.md),
   [position-without-an-epoch-skips-new-records](position-without-an-epoch-skips-new-records.md),
-  [rebuilt-copy-compacts-a-committed-record-away](rebuilt-copy-compacts-a-committed-record-away.md),
+  [quiet-producer-loses-confirmed-records](quiet-producer-loses-confirmed-records.md),
+  [recovered-sources-old-retention-empties-the-standby](recovered-sources-old-retention-empties-the-standby.md),
+  [rehearsed-topic-passes-for-whole](rehearsed-topic-passes-for-whole.md),
   [restart-ages-records-after-an-unsteady-clock](restart-ages-records-after-an-unsteady-clock.md),
   [reverted-machine-stays-trusted](reverted-machine-stays-trusted.md), [rollback-unseen](rollback-unseen.md),
-  [share-group-skips-new-records-of-a-tiered-topic](share-group-skips-new-records-of-a-tiered-topic.md),
-  [stalled-leader-drops-a-dead-letter](stalled-leader-drops-a-dead-letter.md),
   [stock-client-repeats-a-deletion-unnoticed](stock-client-repeats-a-deletion-unnoticed.md),
   [store-on-record-is-removed-all-the-same](store-on-record-is-removed-all-the-same.md), [unseen-damage-is-a-second-disk](unseen-damage-is-a-second-disk.md),
-  [user-who-may-not-read-a-queue-has-its-records-given-up](user-who-may-not-read-a-queue-has-its-records-given-up.md),
-  [voters-go-back-beside-one-dead-machine](voters-go-back-beside-one-dead-machine.md), [waiting-dead-letters-are-dropped](waiting-dead-letters-are-dropped.md).
+  [voters-go-back-beside-one-dead-machine](voters-go-back-beside-one-dead-machine.md).
 - **Wrong answers:** [backup-amid-a-move-raises-the-replication-factor](backup-amid-a-move-raises-the-replication-factor.md),
   [can-stop-page-says-yes-after-another-broker-has-stopped](can-stop-page-says-yes-after-another-broker-has-stopped.md),
-  [dead-letter-copies-a-deleted-record](dead-letter-copies-a-deleted-record.md), [dead-letter-is-dated-by-one-clock](dead-letter-is-dated-by-one-clock.md),
+  [copy-of-kafka-3-0-joins-two-topics](copy-of-kafka-3-0-joins-two-topics.md), [deleted-promoted-topic-comes-back](deleted-promoted-topic-comes-back.md),
   [deleted-topic-rewinds-groups-of-later-topics](deleted-topic-rewinds-groups-of-later-topics.md),
-  [deposed-leader-tells-too-small-a-share-lag](deposed-leader-tells-too-small-a-share-lag.md),
   [first-transaction-stops-a-far-standby](first-transaction-stops-a-far-standby.md),
   [forced-leader-commits-an-aborted-record](forced-leader-commits-an-aborted-record.md),
   [garbled-upload-passes-for-a-rotten-object](garbled-upload-passes-for-a-rotten-object.md),
   [history-lost-before-version-12](history-lost-before-version-12.md),
   [kafka-python-describes-a-topic-without-its-configs](kafka-python-describes-a-topic-without-its-configs.md),
   [kafka-python-lists-no-groups-of-a-broker-that-is-back](kafka-python-lists-no-groups-of-a-broker-that-is-back.md),
-  [lag-leaves-out-an-added-partition](lag-leaves-out-an-added-partition.md),
   [librdkafka-lists-some-groups-without-an-error](librdkafka-lists-some-groups-without-an-error.md),
   [losses-read-calls-sound-records-damaged](losses-read-calls-sound-records-damaged.md), [new-epoch-stores-twice](new-epoch-stores-twice.md),
   [no-alert-fires-when-every-pod-is-gone](no-alert-fires-when-every-pod-is-gone.md),
-  [saramas-aborted-write-is-committed](saramas-aborted-write-is-committed.md),
+  [promotion-vouches-for-what-the-standby-has-lost](promotion-vouches-for-what-the-standby-has-lost.md),
+  [renamed-sarama-passes-for-kafkajs](renamed-sarama-passes-for-kafkajs.md), [reopened-topic-passes-for-copied](reopened-topic-passes-for-copied.md),
   [steady-producers-of-the-brief-are-refused](steady-producers-of-the-brief-are-refused.md),
   [timed-out-commit-of-librdkafka-undoes-a-later-one](timed-out-commit-of-librdkafka-undoes-a-later-one.md),
   [unmet-drill-passes-for-a-forgotten-past](unmet-drill-passes-for-a-forgotten-past.md).
 - **Crashes and hangs:** [another-applications-group-stops-cuts](another-applications-group-stops-cuts.md),
   [backlog-becomes-a-storm-of-retries](backlog-becomes-a-storm-of-retries.md),
   [backup-never-ends-while-topics-are-deleted](backup-never-ends-while-topics-are-deleted.md),
-  [bad-sector-ends-a-broker-after-every-start](bad-sector-ends-a-broker-after-every-start.md),
   [broken-upgrade-spreads-to-a-broker-that-crashes](broken-upgrade-spreads-to-a-broker-that-crashes.md),
   [broker-exits-for-lost-decisions](broker-exits-for-lost-decisions.md),
   [cut-off-leader-with-a-longer-log-is-elected-again](cut-off-leader-with-a-longer-log-is-elected-again.md),
   [deleted-segments-wait-for-a-checkpoint-without-room](deleted-segments-wait-for-a-checkpoint-without-room.md),
   [deleted-topic-stops-a-group-after-the-move](deleted-topic-stops-a-group-after-the-move.md),
-  [deleted-topic-stops-all-compaction](deleted-topic-stops-all-compaction.md),
+  [forced-leader-at-a-standby-bars-its-promotion](forced-leader-at-a-standby-bars-its-promotion.md),
   [helm-rollback-stops-brokers-that-were-not-drained](helm-rollback-stops-brokers-that-were-not-drained.md),
   [hung-follower-beside-a-restarted-leader](hung-follower-beside-a-restarted-leader.md), [idle-voters-cannot-elect](idle-voters-cannot-elect.md),
-  [kafkajs-with-repeated-records-stands-still](kafkajs-with-repeated-records-stands-still.md),
-  [large-poll-is-never-acknowledged](large-poll-is-never-acknowledged.md), [leader-must-compact-first](leader-must-compact-first.md),
+  [kafka-3-on-zookeeper-cannot-be-mirrored](kafka-3-on-zookeeper-cannot-be-mirrored.md),
+  [kafkajs-with-repeated-records-stands-still](kafkajs-with-repeated-records-stands-still.md), [leader-must-compact-first](leader-must-compact-first.md),
   [many-producers-stop-a-standbys-cuts](many-producers-stop-a-standbys-cuts.md), [many-topics-put-off-the-first-cut](many-topics-put-off-the-first-cut.md),
   [moved-coordinator-strands-librdkafka](moved-coordinator-strands-librdkafka.md), [no-controller-unexplained](no-controller-unexplained.md),
-  [one-cut-link-stops-dead-letters](one-cut-link-stops-dead-letters.md), [probe-ends-consumers-of-kafkajs](probe-ends-consumers-of-kafkajs.md),
-  [restarted-broker-is-never-linked](restarted-broker-is-never-linked.md), [resting-follower-keeps-writes-waiting](resting-follower-keeps-writes-waiting.md),
+  [probe-ends-consumers-of-kafkajs](probe-ends-consumers-of-kafkajs.md), [restarted-broker-is-never-linked](restarted-broker-is-never-linked.md),
+  [resting-follower-keeps-writes-waiting](resting-follower-keeps-writes-waiting.md),
   [restore-cannot-go-on-beside-a-topic-that-it-let-be-made](restore-cannot-go-on-beside-a-topic-that-it-let-be-made.md),
   [restore-ends-a-quiet-idempotent-producer](restore-ends-a-quiet-idempotent-producer.md),
   [restore-of-a-tiered-topic-fills-the-disks](restore-of-a-tiered-topic-fills-the-disks.md),
@@ -588,13 +600,6 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [static-member-that-restarts-amid-a-handover-orphans-partitions](static-member-that-restarts-amid-a-handover-orphans-partitions.md),
   [stuck-io-thread-goes-unnoticed](stuck-io-thread-goes-unnoticed.md), [stuck-thread-cannot-refuse](stuck-thread-cannot-refuse.md),
   [transactional-producer-hangs-behind-proxies](transactional-producer-hangs-behind-proxies.md).
-- **Security holes:** [audit-log-lacks-outcomes-and-denials-of-share-groups](audit-log-lacks-outcomes-and-denials-of-share-groups.md),
-  [dead-letters-reach-a-user-who-may-not-read-their-topic](dead-letters-reach-a-user-who-may-not-read-their-topic.md),
-  [dead-letters-stall-their-broker](dead-letters-stall-their-broker.md), [group-configs-stop-changes-of-passwords](group-configs-stop-changes-of-passwords.md),
-  [one-note-of-flaws-takes-gigabytes](one-note-of-flaws-takes-gigabytes.md),
-  [share-fetch-gives-records-after-the-right-is-gone](share-fetch-gives-records-after-the-right-is-gone.md),
-  [share-session-of-unknown-partitions-stalls-its-broker](share-session-of-unknown-partitions-stalls-its-broker.md),
-  [user-of-one-group-stops-the-mirror](user-of-one-group-stops-the-mirror.md).
 - **Other broken promises:** [answered-deletion-bars-the-next](answered-deletion-bars-the-next.md), [broken-hook-stops-brokers](broken-hook-stops-brokers.md),
   [catching-up-buries-live-writes](catching-up-buries-live-writes.md),
   [clocks-that-were-always-behind-refuse-right-timestamps](clocks-that-were-always-behind-refuse-right-timestamps.md),
@@ -604,6 +609,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [erasure-misses-its-deadline-among-many-logs](erasure-misses-its-deadline-among-many-logs.md), [frozen-rack-loses-leaders](frozen-rack-loses-leaders.md),
   [innocent-connections-are-closed](innocent-connections-are-closed.md), [kafkajs-reads-across-racks](kafkajs-reads-across-racks.md),
   [long-tail-is-not-calm](long-tail-is-not-calm.md), [newcomer-waits-behind-a-flood](newcomer-waits-behind-a-flood.md),
+  [quiet-producer-dies-at-a-new-replica](quiet-producer-dies-at-a-new-replica.md),
+  [refused-first-batch-is-forgotten-in-a-restart](refused-first-batch-is-forgotten-in-a-restart.md),
   [restless-producer-of-kafka-stops-cuts](restless-producer-of-kafka-stops-cuts.md),
   [restore-beside-a-stopped-broker-keeps-one-replica](restore-beside-a-stopped-broker-keeps-one-replica.md),
   [slow-journal-costs-a-follower-its-place](slow-journal-costs-a-follower-its-place.md), [stall-of-two-seconds-demotes](stall-of-two-seconds-demotes.md),
@@ -647,12 +654,11 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [librdkafka-rereads](librdkafka-rereads.md), [lost-refusal-lets-kafkajs-store-twice](lost-refusal-lets-kafkajs-store-twice.md).
 - **Crashes and hangs:** [abort-of-librdkafka-hangs-after-a-reset](abort-of-librdkafka-hangs-after-a-reset.md), [librdkafka-deadlock](librdkafka-deadlock.md).
 
-## Limits that no broker can lift (7)
+## Limits that no broker can lift (6)
 
 - **Lost data:** [cluster-of-one-returns-with-its-flags](cluster-of-one-returns-with-its-flags.md),
   [unseen-rewind-passes-for-progress](unseen-rewind-passes-for-progress.md).
-- **Wrong answers:** [late-end-of-kafkajs-outlasts-its-coordinator](late-end-of-kafkajs-outlasts-its-coordinator.md),
-  [second-given-up-offsets-count](second-given-up-offsets-count.md).
+- **Wrong answers:** [late-end-of-kafkajs-outlasts-its-coordinator](late-end-of-kafkajs-outlasts-its-coordinator.md).
 - **Crashes and hangs:** [abort-after-a-commit-ends-librdkafka](abort-after-a-commit-ends-librdkafka.md),
   [first-retry-after-an-abort-is-refused](first-retry-after-an-abort-is-refused.md).
 - **Other broken promises:** [refused-write-takes-effect](refused-write-takes-effect.md).

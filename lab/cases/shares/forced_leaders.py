@@ -36,7 +36,7 @@ def unless_delivered(cluster, workers):
     return skipped() and f"{len(skipped())} of {len(due)} new records are never delivered, and the lag is {lag}"
 
 
-@case(fails="are never delivered")
+@case
 def share_group_skips_new_records_of_a_tiered_topic(cluster):
     """A stopped share group has done 100 jobs. A leader is forced, and 150 new jobs move to the store. In the control they stay on the disk."""
     with_store(cluster, 4, replicas=[4], settings="remote.storage.enable=true")
@@ -49,7 +49,7 @@ def share_group_skips_new_records_of_a_tiered_topic(cluster):
     return unless_delivered(cluster, workers)
 
 
-@case(fails="are never delivered")
+@case
 def share_group_skips_new_records_of_a_compacted_topic(cluster):
     """A stopped share group has done 100 jobs. A leader is forced, and the hundredth new job is compacted away. In the control the fiftieth is."""
     cluster.grow(4), place(cluster, "t", [4])
@@ -63,7 +63,7 @@ def share_group_skips_new_records_of_a_compacted_topic(cluster):
     return unless_delivered(cluster, workers)
 
 
-@case(fails="50 jobs wait")
+@case
 def share_lag_is_zero_after_a_forced_leader(cluster):
     """A stopped share group has done 100 jobs. A leader is forced, and 50 new jobs come. The control loses no disk."""
     cluster.grow(4), place(cluster, "t", [4]), order(cluster, ["old"] * 100), work_off(cluster, 100)

@@ -59,10 +59,8 @@ def new_config_value_bars_the_way_back(cluster):
         return f"at cluster version 11 the old binary does not serve: `{last_words(cluster, 1)}`"
 
 
-@case(ci=True)
-def upgrade_from_the_last_release_is_undone(cluster):
-    """U1, U2. While every broker is new, the operator does all that the new command line allows. Then all go back."""
-    old_cluster(cluster, 3, LAST_RELEASE)
+def unless_undone(cluster, old):
+    old_cluster(cluster, 3, old)
     with writing(cluster) as sent:
         roll(cluster, cluster.shoal), commit(servers(cluster), 7)
         (
@@ -72,7 +70,7 @@ def upgrade_from_the_last_release_is_undone(cluster):
         for words in "topic set t remote.storage.enable=true", f"backup --to {cluster.folder}/b", "transaction list":
             cluster.cli(words)
         if FAULT:
-            cluster.end(1), start_as(cluster, 1, LAST_RELEASE), cluster.healthy(), roll(cluster, LAST_RELEASE, (2, 3))
+            cluster.end(1), start_as(cluster, 1, old), cluster.healthy(), roll(cluster, old, (2, 3))
     found = committed(servers(cluster))
     return (
         unless_read(cluster, "t", sent)
@@ -82,10 +80,20 @@ def upgrade_from_the_last_release_is_undone(cluster):
     )
 
 
-@case
-def raise_waits_for_every_broker(cluster):
-    """U2, U3. One broker is old, and then down too. After the raise its folder is given to the old binary again."""
-    old_cluster(cluster, 4, LAST_RELEASE)
+@case(ci=True)
+def upgrade_from_the_last_release_is_undone(cluster):
+    """U1, U2. While every broker is new, the operator does all that the new command line allows. Then all go back."""
+    return unless_undone(cluster, LAST_RELEASE)
+
+
+@case(ci=True)
+def upgrade_from_version_11_is_undone(cluster):
+    """The same from 0.4.0."""
+    return unless_undone(cluster, OF_VERSION_11)
+
+
+def unless_the_raise_waits(cluster, old):
+    old_cluster(cluster, 4, old)
     with writing(cluster) as sent:
         roll(cluster, cluster.shoal)
         early = cluster.cli("raise-version 13").returncode == 0
@@ -97,9 +105,21 @@ def raise_waits_for_every_broker(cluster):
         begin(writer := producer(cluster, "a"), "x", "u"), writer.commit_transaction(20)
         cluster.end(4)
         before = files_of(cluster, 4)
-        start_as(cluster, 4, LAST_RELEASE)
+        start_as(cluster, 4, old)
         if not until(20, cluster.running[4].poll) or files_of(cluster, 4) != before:
             return "the old binary runs on a folder of the new version, or has changed it"
         cluster.start(4)
         assert cluster.healthy()
     return unless_read(cluster, "t", sent) or unless_read(cluster, "u", ["x"])
+
+
+@case
+def raise_waits_for_every_broker(cluster):
+    """U2, U3. One broker is old, and then down too. After the raise its folder is given to the old binary again."""
+    return unless_the_raise_waits(cluster, LAST_RELEASE)
+
+
+@case
+def raise_from_version_11_waits_for_every_broker(cluster):
+    """The same from 0.4.0."""
+    return unless_the_raise_waits(cluster, OF_VERSION_11)
