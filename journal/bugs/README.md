@@ -3,9 +3,10 @@
 Each has a file that tells how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. A bug's kind is (A) lost data, (B) a wrong answer,
 (C) a crash or hang, (D) a security hole, or (E) another broken promise. What is left of each is under [Known issues](../../docs/known-issues.md).
 
-## Fixed (795)
+## Fixed (810)
 
 - **Lost data:** [a-seed-outvotes-a-survivor](a-seed-outvotes-a-survivor.md), [abandoned-request](abandoned-request.md),
+  [another-kafka-brokers-retention-empties-the-copy](another-kafka-brokers-retention-empties-the-copy.md),
   [apply-deletes-records-that-the-file-keeps](apply-deletes-records-that-the-file-keeps.md),
   [backup-amid-a-restore-takes-the-place-of-the-whole-topic](backup-amid-a-restore-takes-the-place-of-the-whole-topic.md),
   [backup-deletes-input-whose-output-it-lacks](backup-deletes-input-whose-output-it-lacks.md), [backup-from-when-alone](backup-from-when-alone.md),
@@ -20,6 +21,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [claim-of-a-moved-store-forgets-what-is-to-be-set-aside](claim-of-a-moved-store-forgets-what-is-to-be-set-aside.md),
   [clock-set-back-and-forth](clock-set-back-and-forth.md), [clocks-reset-apart](clocks-reset-apart.md), [clocks-wrong-together](clocks-wrong-together.md),
   [clone-from-before-the-upgrade-deletes-production-objects](clone-from-before-the-upgrade-deletes-production-objects.md),
+  [clone-on-the-same-machines-deletes-production-objects](clone-on-the-same-machines-deletes-production-objects.md),
   [closed-file-hides-a-failed-write](closed-file-hides-a-failed-write.md),
   [closed-socket-repeats-its-acknowledgement](closed-socket-repeats-its-acknowledgement.md),
   [closed-source-confirms-a-write-under-way](closed-source-confirms-a-write-under-way.md), [comma-shortens-retention](comma-shortens-retention.md),
@@ -56,6 +58,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [given-up-deletion-beside-a-held-creation](given-up-deletion-beside-a-held-creation.md), [given-up-group-deletion](given-up-group-deletion.md),
   [given-up-reset-of-a-share-group-undoes-a-later-one](given-up-reset-of-a-share-group-undoes-a-later-one.md),
   [group-that-moves-without-a-mirror-loses-its-place](group-that-moves-without-a-mirror-loses-its-place.md), [healthy-from-the-past](healthy-from-the-past.md),
+  [kafka-without-topic-ids-is-promoted-empty](kafka-without-topic-ids-is-promoted-empty.md),
   [kafkajs-with-new-connections-loses-records](kafkajs-with-new-connections-loses-records.md),
   [keep-deletes-the-newer-of-two-backups](keep-deletes-the-newer-of-two-backups.md), [killed-in-recovery](killed-in-recovery.md),
   [lagging-follower-of-kafka-hides-confirmed-output](lagging-follower-of-kafka-hides-confirmed-output.md),
@@ -74,6 +77,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [lost-topic-passes-for-a-deleted-one](lost-topic-passes-for-a-deleted-one.md), [mending-destroys-the-good-copy](mending-destroys-the-good-copy.md),
   [metadata-goes-back](metadata-goes-back.md), [mirror-copies-another-clusters-commits](mirror-copies-another-clusters-commits.md),
   [mirror-copies-commits-of-a-partition-that-has-parted](mirror-copies-commits-of-a-partition-that-has-parted.md),
+  [mirror-drains-its-stage-over-a-hole](mirror-drains-its-stage-over-a-hole.md),
   [mirror-overwrites-a-commit-of-a-group-that-has-moved](mirror-overwrites-a-commit-of-a-group-that-has-moved.md), [missing-journal](missing-journal.md),
   [misspelt-bootstrap-leads-to-another-cluster](misspelt-bootstrap-leads-to-another-cluster.md),
   [monitor-hides-a-moved-transactional-group](monitor-hides-a-moved-transactional-group.md),
@@ -94,18 +98,24 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [other-contents-pass-for-a-retry](other-contents-pass-for-a-retry.md),
   [output-after-a-transactions-offsets-is-lost](output-after-a-transactions-offsets-is-lost.md),
   [output-to-a-topic-made-anew-passes-for-copied](output-to-a-topic-made-anew-passes-for-copied.md),
+  [overlapping-backups-leave-none](overlapping-backups-leave-none.md),
   [override-prefers-a-tail-that-nobody-acknowledged](override-prefers-a-tail-that-nobody-acknowledged.md),
-  [override-trusts-another-history](override-trusts-another-history.md), [planned-promotion-trims-held-input](planned-promotion-trims-held-input.md),
-  [producer-clock-deletes-early](producer-clock-deletes-early.md), [producer-id-after-take-over](producer-id-after-take-over.md),
+  [override-trusts-another-history](override-trusts-another-history.md),
+  [planned-promotion-expires-what-a-group-has-yet-to-read](planned-promotion-expires-what-a-group-has-yet-to-read.md),
+  [planned-promotion-trims-held-input](planned-promotion-trims-held-input.md), [producer-clock-deletes-early](producer-clock-deletes-early.md),
+  [producer-id-after-take-over](producer-id-after-take-over.md),
   [promote-leaves-out-a-partition-that-is-added-meanwhile](promote-leaves-out-a-partition-that-is-added-meanwhile.md),
   [promote-misses-a-slow-writer](promote-misses-a-slow-writer.md), [promotion-drops-changes-made-meanwhile](promotion-drops-changes-made-meanwhile.md),
   [promotion-expires-the-input-that-was-held](promotion-expires-the-input-that-was-held.md),
   [promotion-trims-a-held-tiered-input](promotion-trims-a-held-tiered-input.md), [raise-leaves-compaction-unlimited](raise-leaves-compaction-unlimited.md),
   [read-error-while-setting-aside](read-error-while-setting-aside.md), [read-errors-for-a-moment](read-errors-for-a-moment.md),
+  [read-seek-is-lost-in-a-promotion](read-seek-is-lost-in-a-promotion.md),
   [rebuilt-copy-compacts-a-committed-record-away](rebuilt-copy-compacts-a-committed-record-away.md),
-  [recent-rollback-is-unseen-beside-whole-metadata](recent-rollback-is-unseen-beside-whole-metadata.md), [recreated-topic](recreated-topic.md),
+  [recent-rollback-is-unseen-beside-whole-metadata](recent-rollback-is-unseen-beside-whole-metadata.md),
+  [recovered-sources-old-retention-empties-the-standby](recovered-sources-old-retention-empties-the-standby.md), [recreated-topic](recreated-topic.md),
   [refused-bytes-expire-records](refused-bytes-expire-records.md), [refused-restore-deletes-live-records](refused-restore-deletes-live-records.md),
-  [remade-output-makes-a-commit-safe](remade-output-makes-a-commit-safe.md), [reminder-makes-kafkajs-lose-records](reminder-makes-kafkajs-lose-records.md),
+  [rehearsed-topic-passes-for-whole](rehearsed-topic-passes-for-whole.md), [remade-output-makes-a-commit-safe](remade-output-makes-a-commit-safe.md),
+  [reminder-makes-kafkajs-lose-records](reminder-makes-kafkajs-lose-records.md),
   [repeated-command-shortens-a-later-retention](repeated-command-shortens-a-later-retention.md),
   [replaced-copy-serves-an-aborted-record](replaced-copy-serves-an-aborted-record.md),
   [restart-ends-doubt-of-leap-forward](restart-ends-doubt-of-leap-forward.md),
@@ -170,9 +180,10 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [coordinator-has-not-heard-of-a-closing](coordinator-has-not-heard-of-a-closing.md),
   [copy-lacks-a-marker-that-was-given-up](copy-lacks-a-marker-that-was-given-up.md),
   [copy-of-a-forced-tier-guesses-outcomes](copy-of-a-forced-tier-guesses-outcomes.md),
-  [dead-letter-copies-a-deleted-record](dead-letter-copies-a-deleted-record.md), [dead-letter-is-dated-by-one-clock](dead-letter-is-dated-by-one-clock.md),
-  [delete-all-at-old-leader](delete-all-at-old-leader.md), [deleted-acls-misreported](deleted-acls-misreported.md),
-  [deleted-commits-stay-in-the-copy](deleted-commits-stay-in-the-copy.md),
+  [copy-of-kafka-3-0-joins-two-topics](copy-of-kafka-3-0-joins-two-topics.md), [dead-letter-copies-a-deleted-record](dead-letter-copies-a-deleted-record.md),
+  [dead-letter-is-dated-by-one-clock](dead-letter-is-dated-by-one-clock.md), [delete-all-at-old-leader](delete-all-at-old-leader.md),
+  [deleted-acls-misreported](deleted-acls-misreported.md), [deleted-commits-stay-in-the-copy](deleted-commits-stay-in-the-copy.md),
+  [deleted-promoted-topic-comes-back](deleted-promoted-topic-comes-back.md),
   [deleted-records-return-after-two-overrides](deleted-records-return-after-two-overrides.md), [deleted-yet-confirmed](deleted-yet-confirmed.md),
   [deletion-that-no-replica-reports-is-forgotten](deletion-that-no-replica-reports-is-forgotten.md),
   [deposed-leader-answers-a-session-with-no-news](deposed-leader-answers-a-session-with-no-news.md),
@@ -244,12 +255,14 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [promote-forgets-a-flaw-once-compaction-ends](promote-forgets-a-flaw-once-compaction-ends.md),
   [promote-keeps-a-commit-that-the-source-has-deleted](promote-keeps-a-commit-that-the-source-has-deleted.md),
   [promotion-overlooks-a-first-commit-at-kafka](promotion-overlooks-a-first-commit-at-kafka.md),
+  [promotion-vouches-for-what-the-standby-has-lost](promotion-vouches-for-what-the-standby-has-lost.md),
   [queued-commit-undoes-a-later-transaction](queued-commit-undoes-a-later-transaction.md), [quota-refuses-writes](quota-refuses-writes.md),
   [ready-though-out-of-sync](ready-though-out-of-sync.md), [ready-while-leaving-copy-is-empty](ready-while-leaving-copy-is-empty.md),
   [real-stores-differ](real-stores-differ.md),
   [records-that-are-written-again-lose-their-carriage-returns](records-that-are-written-again-lose-their-carriage-returns.md),
   [recreated-for-producer](recreated-for-producer.md), [redone-write-lets-an-aborted-one-in](redone-write-lets-an-aborted-one-in.md),
   [regrown-partition-inherits-a-commit](regrown-partition-inherits-a-commit.md), [removed-file-raises-alarm](removed-file-raises-alarm.md),
+  [reopened-topic-passes-for-copied](reopened-topic-passes-for-copied.md),
   [repeated-forced-promotion-forgets-its-doubts](repeated-forced-promotion-forgets-its-doubts.md),
   [replay-revives-aborted-records](replay-revives-aborted-records.md), [restart-forgets-damage](restart-forgets-damage.md),
   [restore-claims-an-earlier-backups-commits](restore-claims-an-earlier-backups-commits.md),
@@ -301,6 +314,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [emptied-batch-makes-old-kafka-python-throw](emptied-batch-makes-old-kafka-python-throw.md), [far-admin-row-times-out](far-admin-row-times-out.md),
   [few-files](few-files.md), [folder-object-stops-all-emptying](folder-object-stops-all-emptying.md), [follow-after-grow](follow-after-grow.md),
   [follow-recreated](follow-recreated.md), [follower-strands-a-consumer-of-uploaded-records](follower-strands-a-consumer-of-uploaded-records.md),
+  [forced-leader-at-a-standby-bars-its-promotion](forced-leader-at-a-standby-bars-its-promotion.md),
   [full-follower-takes-the-overhang](full-follower-takes-the-overhang.md), [full-reads](full-reads.md),
   [full-store-is-never-emptied-after-a-restart](full-store-is-never-emptied-after-a-restart.md), [full-then-retention](full-then-retention.md),
   [greatest-time-scans-the-store](greatest-time-scans-the-store.md), [half-deaf-voter](half-deaf-voter.md),
@@ -310,6 +324,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [hung-reads-stall-a-comparison](hung-reads-stall-a-comparison.md), [hung-voter-keeps-a-useless-leader](hung-voter-keeps-a-useless-leader.md),
   [idempotent-kafkajs-stands-still](idempotent-kafkajs-stands-still.md), [idle-leader-stays](idle-leader-stays.md),
   [idle-partition-behind-a-cut-link-fails-every-fetch](idle-partition-behind-a-cut-link-fails-every-fetch.md), [interface-made-anew](interface-made-anew.md),
+  [kafka-3-on-zookeeper-cannot-be-mirrored](kafka-3-on-zookeeper-cannot-be-mirrored.md),
   [kafka-go-stops-at-emptied-batches](kafka-go-stops-at-emptied-batches.md),
   [kafkajs-cannot-read-a-whole-partition-without-a-controller](kafkajs-cannot-read-a-whole-partition-without-a-controller.md),
   [kafkajs-is-shut-out-without-a-controller](kafkajs-is-shut-out-without-a-controller.md),
@@ -535,22 +550,14 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [refused-voter-cannot-stand-in](refused-voter-cannot-stand-in.md), [two-of-three-return-in-vain](two-of-three-return-in-vain.md),
   [wiped-plus-dead-stops](wiped-plus-dead-stops.md).
 
-## There was no time for these (98)
+## There was no time for these (84)
 
-- **Lost data:** [another-kafka-brokers-retention-empties-the-copy](another-kafka-brokers-retention-empties-the-copy.md),
-  [backup-prunes-the-last-copy-of-given-up-records](backup-prunes-the-last-copy-of-given-up-records.md),
-  [claim-accepts-a-garbled-copy](claim-accepts-a-garbled-copy.md),
-  [clone-on-the-same-machines-deletes-production-objects](clone-on-the-same-machines-deletes-production-objects.md),
-  [clone-with-its-memory-is-the-original](clone-with-its-memory-is-the-original.md),
+- **Lost data:** [backup-prunes-the-last-copy-of-given-up-records](backup-prunes-the-last-copy-of-given-up-records.md),
+  [claim-accepts-a-garbled-copy](claim-accepts-a-garbled-copy.md), [clone-with-its-memory-is-the-original](clone-with-its-memory-is-the-original.md),
   [given-up-change-undoes-a-later-one](given-up-change-undoes-a-later-one.md),
   [join-through-a-balancer-forks-the-cluster](join-through-a-balancer-forks-the-cluster.md),
-  [kafka-without-topic-ids-is-promoted-empty](kafka-without-topic-ids-is-promoted-empty.md),
-  [mirror-drains-its-stage-over-a-hole](mirror-drains-its-stage-over-a-hole.md), [overlapping-backups-leave-none](overlapping-backups-leave-none.md),
-  [planned-promotion-expires-what-a-group-has-yet-to-read](planned-promotion-expires-what-a-group-has-yet-to-read.md),
   [position-without-an-epoch-skips-new-records](position-without-an-epoch-skips-new-records.md),
   [quiet-producer-loses-confirmed-records](quiet-producer-loses-confirmed-records.md),
-  [recovered-sources-old-retention-empties-the-standby](recovered-sources-old-retention-empties-the-standby.md),
-  [rehearsed-topic-passes-for-whole](rehearsed-topic-passes-for-whole.md),
   [restart-ages-records-after-an-unsteady-clock](restart-ages-records-after-an-unsteady-clock.md),
   [reverted-machine-stays-trusted](reverted-machine-stays-trusted.md), [rollback-unseen](rollback-unseen.md),
   [stock-client-repeats-a-deletion-unnoticed](stock-client-repeats-a-deletion-unnoticed.md),
@@ -558,7 +565,6 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [voters-go-back-beside-one-dead-machine](voters-go-back-beside-one-dead-machine.md).
 - **Wrong answers:** [backup-amid-a-move-raises-the-replication-factor](backup-amid-a-move-raises-the-replication-factor.md),
   [can-stop-page-says-yes-after-another-broker-has-stopped](can-stop-page-says-yes-after-another-broker-has-stopped.md),
-  [copy-of-kafka-3-0-joins-two-topics](copy-of-kafka-3-0-joins-two-topics.md), [deleted-promoted-topic-comes-back](deleted-promoted-topic-comes-back.md),
   [deleted-topic-rewinds-groups-of-later-topics](deleted-topic-rewinds-groups-of-later-topics.md),
   [first-transaction-stops-a-far-standby](first-transaction-stops-a-far-standby.md),
   [forced-leader-commits-an-aborted-record](forced-leader-commits-an-aborted-record.md),
@@ -568,9 +574,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [kafka-python-lists-no-groups-of-a-broker-that-is-back](kafka-python-lists-no-groups-of-a-broker-that-is-back.md),
   [librdkafka-lists-some-groups-without-an-error](librdkafka-lists-some-groups-without-an-error.md),
   [losses-read-calls-sound-records-damaged](losses-read-calls-sound-records-damaged.md), [new-epoch-stores-twice](new-epoch-stores-twice.md),
-  [no-alert-fires-when-every-pod-is-gone](no-alert-fires-when-every-pod-is-gone.md),
-  [promotion-vouches-for-what-the-standby-has-lost](promotion-vouches-for-what-the-standby-has-lost.md),
-  [renamed-sarama-passes-for-kafkajs](renamed-sarama-passes-for-kafkajs.md), [reopened-topic-passes-for-copied](reopened-topic-passes-for-copied.md),
+  [no-alert-fires-when-every-pod-is-gone](no-alert-fires-when-every-pod-is-gone.md), [renamed-sarama-passes-for-kafkajs](renamed-sarama-passes-for-kafkajs.md),
   [steady-producers-of-the-brief-are-refused](steady-producers-of-the-brief-are-refused.md),
   [timed-out-commit-of-librdkafka-undoes-a-later-one](timed-out-commit-of-librdkafka-undoes-a-later-one.md),
   [unmet-drill-passes-for-a-forgotten-past](unmet-drill-passes-for-a-forgotten-past.md).
@@ -582,10 +586,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [cut-off-leader-with-a-longer-log-is-elected-again](cut-off-leader-with-a-longer-log-is-elected-again.md),
   [deleted-segments-wait-for-a-checkpoint-without-room](deleted-segments-wait-for-a-checkpoint-without-room.md),
   [deleted-topic-stops-a-group-after-the-move](deleted-topic-stops-a-group-after-the-move.md),
-  [forced-leader-at-a-standby-bars-its-promotion](forced-leader-at-a-standby-bars-its-promotion.md),
   [helm-rollback-stops-brokers-that-were-not-drained](helm-rollback-stops-brokers-that-were-not-drained.md),
   [hung-follower-beside-a-restarted-leader](hung-follower-beside-a-restarted-leader.md), [idle-voters-cannot-elect](idle-voters-cannot-elect.md),
-  [kafka-3-on-zookeeper-cannot-be-mirrored](kafka-3-on-zookeeper-cannot-be-mirrored.md),
   [kafkajs-with-repeated-records-stands-still](kafkajs-with-repeated-records-stands-still.md), [leader-must-compact-first](leader-must-compact-first.md),
   [many-producers-stop-a-standbys-cuts](many-producers-stop-a-standbys-cuts.md), [many-topics-put-off-the-first-cut](many-topics-put-off-the-first-cut.md),
   [moved-coordinator-strands-librdkafka](moved-coordinator-strands-librdkafka.md), [no-controller-unexplained](no-controller-unexplained.md),

@@ -114,7 +114,10 @@ impl Subjects {
                     Self::overwritten(topics.iter().map(|it| Closure(it.as_u128())))
                 }
                 // These count only in their term, or note a fact.
-                Copying::TakeTerm { .. } | Copying::InTerm(..) | Copying::NoteLimit { .. } => Self::default(),
+                Copying::TakeTerm { .. }
+                | Copying::InTerm(..)
+                | Copying::NoteLimit { .. }
+                | Copying::CallOff { .. } => Self::default(),
             },
             Admin::Mirror(_) => Self::default(),
             // These only go forward, in a topic whose creation fences them.
