@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::{Buf, Bytes};
 use kafka_protocol::ResponseError::{
-    self, GroupAuthorizationFailed, GroupIdNotFound, TopicAuthorizationFailed, UnsupportedVersion,
+    self, GroupAuthorizationFailed, GroupIdNotFound, InvalidGroupId, TopicAuthorizationFailed,
+    UnsupportedVersion,
 };
 use kafka_protocol::messages::list_groups_response::ListedGroup;
 use kafka_protocol::messages::offset_commit_request::{
@@ -28,6 +29,17 @@ const TOPIC: &str = "__consumer_offsets";
 /// Of those that a broker is asked about. For a longer one, the lists must cover all groups.
 const LONGEST_NAME: usize = 255;
 pub(crate) const GROUPS_A_REQUEST: usize = 500;
+/// To one broker.
+const REQUESTS_AT_ONCE: usize = 8;
+
+/// How much is asked about each group. Each also has what those before it have.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Detail {
+    Commits,
+    /// As far as they are told. Whoever may not describe all of a group's topics gets none of its members.
+    Members,
+    Lag,
+}
 
 #[derive(Debug, Default)]
 pub struct Groups {
@@ -88,15 +100,15 @@ pub struct Position {
 impl Client {
     /// Every group, or the one `named`.
     pub async fn groups(&self, named: Option<&str>) -> Result<Groups> {
-        let mut groups = self.groups_with_commits(named).await?;
+        let mut groups = self.groups_with_commits(named, Detail::Lag).await?;
         self.describe_shares(&mut groups.found).await?;
         Ok(groups)
     }
 
     /// The same, but share groups, which have no commits, are only named.
-    pub async fn groups_with_commits(&self, named: Option<&str>) -> Result<Groups> {
+    pub async fn groups_with_commits(&self, named: Option<&str>, detail: Detail) -> Result<Groups> {
         let brokers = self.metadata(Some(&[])).await?.brokers;
-        self.groups_among(brokers.iter().map(|it| it.node_id), Target::Any, named).await
+        self.groups_among(brokers.iter().map(|it| it.node_id), Target::Any, named, detail).await
     }
 
     /// The same, if these are the cluster's brokers. The `guide` is asked which of them are coordinators.
@@ -105,11 +117,12 @@ impl Client {
         brokers: impl Iterator<Item = BrokerId>,
         guide: Target<'_>,
         named: Option<&str>,
+        detail: Detail,
     ) -> Result<Groups> {
         let mut calls = JoinSet::new();
         for id in brokers {
             let (client, named) = (self.clone(), named.map(str::to_owned));
-            calls.spawn(async move { (id, client.groups_at(id, named).await) });
+            calls.spawn(async move { (id, client.groups_at(id, named, detail).await) });
         }
         let (mut groups, mut asked) = (Groups::default(), BTreeSet::new());
         let mut unlisted = u64::MAX;
@@ -141,13 +154,15 @@ impl Client {
         groups.found.dedup_by(|a, b| a.name == b.name);
         groups.unanswered.sort_unstable();
 
-        self.measure(&mut groups.found).await?;
+        if detail == Detail::Lag {
+            self.measure(&mut groups.found).await?;
+        }
         Ok(groups)
     }
 
     /// Those that one broker coordinates.
     pub async fn groups_of(&self, broker: BrokerId) -> Result<Vec<Group>> {
-        let mut groups = self.groups_at(broker, None).await?.0.found;
+        let mut groups = self.groups_at(broker, None, Detail::Lag).await?.0.found;
         self.measure(&mut groups).await?;
         self.describe_shares(&mut groups).await?;
         Ok(groups)
@@ -186,7 +201,12 @@ impl Client {
     }
 
     /// Also gives what the list does not cover: see [`UNLISTED_TAG`]. A broker of an earlier version does not say.
-    async fn groups_at(&self, broker: BrokerId, named: Option<String>) -> Result<(Groups, u64)> {
+    async fn groups_at(
+        &self,
+        broker: BrokerId,
+        named: Option<String>,
+        detail: Detail,
+    ) -> Result<(Groups, u64)> {
         let there = Target::Broker(broker);
         let name = named.clone().filter(|name| name.len() <= LONGEST_NAME).unwrap_or_default();
         let request = ListGroupsRequest::default().with_unknown_tagged_field(UNLISTED_TAG, name.into());
@@ -196,30 +216,43 @@ impl Client {
         listed.groups.retain(|group| named.as_ref().is_none_or(|name| **group.group_id == **name));
         let (mut groups, mut left) = (Groups::default(), listed.groups);
         while !left.is_empty() {
-            let some = left.split_off(left.len().saturating_sub(GROUPS_A_REQUEST));
-            left.extend(self.describe_groups(broker, some, &mut groups).await?);
+            let mut calls = JoinSet::new();
+            while !left.is_empty() && calls.len() < REQUESTS_AT_ONCE {
+                let (client, some) =
+                    (self.clone(), left.split_off(left.len().saturating_sub(GROUPS_A_REQUEST)));
+                calls.spawn(async move { client.describe_groups(broker, some, detail).await });
+            }
+            for described in calls.join_all().await {
+                let (Groups { found, forbidden, .. }, again) = described?;
+                groups.found.extend(found);
+                groups.forbidden.extend(forbidden);
+                left.extend(again);
+            }
         }
         Ok((groups, unlisted))
     }
 
-    /// Adds at least one to `groups`. Gives those that must be asked about again, as when the answer had no room for them.
+    /// Gives at least one, and those that must be asked about again, as when the answer had no room for them.
     async fn describe_groups(
         &self,
         broker: BrokerId,
         mut listed: Vec<ListedGroup>,
-        groups: &mut Groups,
-    ) -> Result<Vec<ListedGroup>> {
+        detail: Detail,
+    ) -> Result<(Groups, Vec<ListedGroup>)> {
         let there = Target::Broker(broker);
         let ids = Vec::from_iter(listed.iter().map(|group| group.group_id.clone()));
         // Each of the two protocols has its own request, which finds only its own groups.
-        let classic =
-            self.call_once(there, &DescribeGroupsRequest::default().with_groups(ids.clone())).await?;
-        let request = ConsumerGroupDescribeRequest::default().with_group_ids(ids.clone());
-        let modern = match self.call_once(there, &request).await {
-            // Kafka 3 has only the classic protocol.
-            Err(Error::Unsupported(_)) => Default::default(),
-            outcome => outcome?,
-        };
+        let (mut classic, mut modern) = Default::default();
+        if detail != Detail::Commits {
+            classic =
+                self.call_once(there, &DescribeGroupsRequest::default().with_groups(ids.clone())).await?;
+            let request = ConsumerGroupDescribeRequest::default().with_group_ids(ids.clone());
+            modern = match self.call_once(there, &request).await {
+                // Kafka 3 has only the classic protocol.
+                Err(Error::Unsupported(_)) => Default::default(),
+                outcome => outcome?,
+            };
+        }
         let everything = |id| OffsetFetchRequestGroup::default().with_group_id(id).with_topics(None);
         let request = OffsetFetchRequest::default()
             .with_groups(ids.into_iter().map(everything).collect())
@@ -229,6 +262,12 @@ impl Client {
         let (mut forbidden, mut refused) = (BTreeSet::new(), BTreeMap::new());
         let codes = classic.groups.iter().map(|it| (&it.group_id, it.error_code));
         let codes = codes.chain(modern.groups.iter().map(|it| (&it.group_id, it.error_code)));
+        // Kafka keeps the commits of the group without a name, and describes no such group.
+        let is_untold = |code| {
+            code == InvalidGroupId.code()
+                || code == TopicAuthorizationFailed.code() && detail == Detail::Members
+        };
+        let codes = codes.filter(|&(_, code)| !is_untold(code));
         for (id, code) in codes.chain(committed.groups.iter().map(|it| (&it.group_id, it.error_code))) {
             match ResponseError::try_from_code(code) {
                 None | Some(GroupIdNotFound | UnsupportedVersion) => {}
@@ -295,9 +334,14 @@ impl Client {
                 uncommitted: Vec::new(),
             }
         });
-        groups.found.extend(found);
-        groups.forbidden.extend(forbidden);
-        Ok(again)
+        Ok((
+            Groups {
+                found: found.collect(),
+                forbidden: forbidden.into_iter().collect(),
+                ..Groups::default()
+            },
+            again,
+        ))
     }
 
     /// Refused while the group has members.
@@ -329,6 +373,14 @@ impl Client {
             check(code, (code == ResponseError::NonEmptyGroup.code()).then_some(why))
         })
         .await
+    }
+
+    /// In one attempt. A group whose coordinator is not told is left out.
+    pub async fn coordinators(&self, groups: &[&str]) -> Result<BTreeMap<String, BrokerId>> {
+        let request = FindCoordinatorRequest::default()
+            .with_coordinator_keys(groups.iter().map(|it| group_id(it).0).collect());
+        let found = self.call_once(Target::Any, &request).await?.coordinators.into_iter();
+        Ok(found.filter(|it| it.error_code == 0).map(|it| (it.key.to_string(), it.node_id)).collect())
     }
 
     pub async fn coordinator(&self, group: &str) -> Result<Target<'static>> {

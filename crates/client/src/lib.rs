@@ -30,7 +30,7 @@ pub use client::{Client, Target};
 pub use configs::{Scope, Setting};
 pub use connection::Connection;
 pub use error::{Error, Result, check};
-pub use groups::{Group, Groups, Member, Position};
+pub use groups::{Detail, Group, Groups, Member, Position};
 pub use kafka_protocol::messages::BrokerId;
 pub use metadata::Topic;
 pub use moves::Moves;

@@ -11,7 +11,7 @@ use serde::Serialize;
 use shoal_cuts::Rivals;
 use shoal_metadata::words::number;
 use shoal_metadata::{Purpose, Tenure, Term};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 use uuid::Uuid;
 
 use crate::catalog::Catalog;
@@ -21,6 +21,7 @@ use crate::plan::{Options, Plan, Planner, Preview};
 use crate::session::{Cutting, DISPLACED, Session};
 
 const BETWEEN_LOOKS: Duration = Duration::from_secs(1);
+const LOOK_AT_GROUPS: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Debug, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -55,7 +56,7 @@ impl Mirror {
 
     pub(crate) async fn look(&mut self) -> Result<(Catalog, Plan)> {
         let Options { selection, with_access, .. } = &self.planner.options;
-        let catalog = self.source.standing_catalog(selection, *with_access).await?;
+        let mut catalog = self.source.standing_catalog(selection, *with_access).await?;
         let own =
             self.target.needed("ask for its id", self.target.client.metadata(Some(&[])).await)?.cluster_id;
         ensure!(own.as_deref() != Some(&catalog.cluster), "--from and --bootstrap name the same cluster");
@@ -63,7 +64,10 @@ impl Mirror {
             *self.source_id.get_or_insert_with(|| catalog.cluster.clone()) == catalog.cluster,
             "--from now names another cluster than it did, of which nothing is copied"
         );
-        let plan = self.planner.plan(&catalog).await?;
+        let mut plan = self.planner.plan(&catalog).await?;
+        if plan.preview.new_topics > 0 && self.source.discount_moves(&mut catalog).await {
+            plan = self.planner.plan(&catalog).await?;
+        }
         let copies = plan.held().map(|(copy, ..)| copy.name.clone());
         self.source.refuse_hidden(copies.filter(|name| !catalog.topics.contains_key(name))).await?;
         Ok((catalog, plan))
@@ -76,10 +80,16 @@ impl Mirror {
 
     pub(crate) async fn first_look(&mut self) -> Result<(Catalog, Plan)> {
         let source = self.source.clone();
-        let (looked, uncopied) = tokio::join!(self.look(), source.uncopied());
+        let (target, selection) = (self.target.clone(), self.planner.options.selection.clone());
+        // The cuts tell of groups that cannot be read.
+        let unfit = timeout(LOOK_AT_GROUPS, source.unfit_groups(&target, &selection));
+        let (looked, uncopied, unfit) = tokio::join!(self.look(), source.uncopied(), unfit);
         let (catalog, mut plan) = looked?;
-        self.planner.options.selection.check_names("the source", catalog.topics.keys())?;
-        plan.preview.differences.extend(uncopied.into_iter().chain(self.target.released_groups().await?));
+        // A named topic may have been deleted there since it was copied.
+        let copied = plan.target.topics.values().filter(|it| catalog.is_origin_of(it)).map(|it| &it.name);
+        selection.check_names("the source", catalog.topics.keys().chain(copied))?;
+        let of_groups = unfit.into_iter().flatten().flatten().chain(self.target.released_groups().await?);
+        plan.preview.differences.extend(uncopied.into_iter().chain(of_groups));
         Ok((catalog, plan))
     }
 

@@ -7,10 +7,11 @@ use std::time::{Duration, SystemTime};
 use anyhow::Result;
 use serde::Serialize;
 use shoal_cuts::{Objection, Writer};
+use shoal_metadata::{CopyView, Purpose};
 use uuid::Uuid;
 
 use crate::catalog::Selection;
-use crate::cluster::{Cluster, Staged, called_off};
+use crate::cluster::{Cluster, Mirrored, Staged, called_off};
 use crate::ends::Bounds;
 use crate::flow::rehearsal::stops;
 use crate::plan::{Moves, alarm_in_words};
@@ -18,6 +19,7 @@ use crate::session::{Intake, LOST, MADE_UP};
 
 /// A group that has moved waits for each cut, and that is no trouble while cuts come.
 const LATE_CUT: Duration = Duration::from_secs(5);
+const OVERDUE_CUT: Duration = Duration::from_secs(30);
 
 pub struct Status {
     pub topics: Vec<TopicStatus>,
@@ -59,11 +61,32 @@ pub async fn status(
         Some(source) => source.uncopied_groups_if_told().await,
         None => Vec::new(),
     };
-    let troubles = match source.filter(|_| topics.iter().any(|it| !it.is_promoted)) {
+    let mut troubles = match source.filter(|_| topics.iter().any(|it| !it.is_promoted)) {
         Some(source) => alarm_in_words(source.alarm().await?).into_iter().collect(),
         None => Vec::new(),
     };
+    if troubles.is_empty() && is_late {
+        troubles.extend(overdue_cut(&target.mirrored().await?, selection, due + LATE_CUT.as_millis() as i64));
+    }
     Ok(Status { topics, waiting_groups, uncopied_groups, troubles })
+}
+
+/// A mirror has taken cuts, has not ended, and takes no more.
+fn overdue_cut(mirrored: &Mirrored, selection: &Selection, unix_ms: i64) -> Option<String> {
+    let is_followed = |view: &&CopyView| {
+        view.term.and_then(|it| mirrored.view.terms.get(&it)).is_some_and(|it| it.purpose == Purpose::Mirror)
+    };
+    let last = mirrored
+        .unpromoted(selection)
+        .map(|it| mirrored.of(it))
+        .filter(is_followed)
+        .filter_map(|it| it.done)
+        .map(|it| it.unix_ms)
+        .min()?;
+    let age = Duration::from_millis((unix_ms - last).max(0) as u64);
+    (age > OVERDUE_CUT).then(|| {
+        format!("no cut has come for {} s: see whether the mirror runs, and what it warns of", age.as_secs())
+    })
 }
 
 async fn status_of_topics(

@@ -3,7 +3,7 @@
 //! They are read while no commit is decided and none has a marker under way. So each committed transaction lies wholly
 //! before those ends, and no other has a commit marker there. Those that a mirror copies go by [its cut](super::standby).
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::Result;
@@ -15,6 +15,7 @@ use shoal_client::{BrokerId, Error, Target, check};
 use shoal_status::{Standstill, Standstills};
 use tokio::time::{Instant, sleep};
 
+use super::absent::Absent;
 use crate::cluster::Cluster;
 use crate::commits::Groups;
 use crate::ends::Key;
@@ -25,20 +26,20 @@ const BETWEEN_LOOKS: Duration = Duration::from_millis(2);
 
 pub struct Cut {
     pub groups: Groups,
-    pub ends: Vec<Offset>,
+    pub ends: BTreeMap<Key, Offset>,
     /// Otherwise commits went on meanwhile, or some coordinator could not tell.
     pub is_whole: bool,
 }
 
 impl Cluster {
-    pub(super) async fn cut(&self, keys: &[Key]) -> Result<Cut> {
+    pub(super) async fn cut(&self, keys: &[Key], absent: &mut Absent) -> Result<Cut> {
         let brokers = self.needed("list the brokers", self.client.metadata(Some(&[])).await)?.brokers;
         let brokers = Vec::from_iter(brokers.iter().map(|broker| broker.node_id));
         // A first reading makes the connections, and waits out a failover, before anybody has to wait for us.
-        self.read_cut(keys).await?;
+        self.read_cut(keys, absent).await?;
         let read = async {
             let before = self.await_standstill(&brokers).await?;
-            anyhow::Ok((before, self.read_cut(keys).await?))
+            anyhow::Ok((before, self.read_cut(keys, absent).await?))
         };
         let (read, after) = (read.await, self.pause(&brokers, Duration::ZERO).await);
         let (after, (before, (groups, ends))) = (after?, read?);
@@ -67,8 +68,8 @@ impl Cluster {
     }
 
     /// Commits come first, so that what a group has read, and what it has made of that, lies before the ends.
-    async fn read_cut(&self, keys: &[Key]) -> Result<(Groups, Vec<Offset>)> {
-        Ok((self.groups().await?, self.ends(keys).await?))
+    async fn read_cut(&self, keys: &[Key], absent: &mut Absent) -> Result<(Groups, BTreeMap<Key, Offset>)> {
+        Ok((self.groups().await?, self.ends_of_present(keys, absent).await?))
     }
 
     /// `None` unless every shard of transactions stands still.

@@ -2,26 +2,29 @@
 
 use anyhow::{Result, bail};
 use kafka_protocol::ResponseError::TopicAuthorizationFailed;
+use shoal_base::BatchHeader;
 use shoal_metadata::Lineage;
 use std::time::Duration;
 
 use super::Store;
+use super::absent::Absent;
 use super::manifest::{Extent, Log, Manifest};
+use super::records::Records;
 use crate::catalog::{Topic, backup_of};
 use crate::cluster::Cluster;
-use crate::ends::{Cursor, Digest, Key, Limits, Source};
+use crate::ends::{Batches, Cursor, Digest, Key, Limits, Source};
 use crate::mirror::News;
 
 impl Store {
     /// A compacted topic begins afresh: the last backup may have values whose tombstones are gone by now. So does a
-    /// partition of which the store has lost or changed any byte.
+    /// partition of which the store has lost or changed any byte. One that has no leader keeps what the last backup has.
     pub(super) async fn begin_logs(
         &self,
         source: &Cluster,
         manifest: &mut Manifest,
         last: &Manifest,
         report: &mut impl FnMut(News),
-    ) -> Result<()> {
+    ) -> Result<Absent> {
         let (mut inherited, mut afresh) = (Vec::new(), Vec::new());
         for (name, topic) in &manifest.catalog.topics {
             let earlier = last.catalog.topics.get(name).filter(|it| it.id == topic.id);
@@ -49,12 +52,52 @@ impl Store {
         }
         // The others are compared as their copies go on.
         afresh.retain(|key| manifest.log(key).bounds.end > 0);
+        let mut absent = Absent::default();
+        source.ends_of_present(&afresh, &mut absent).await?;
+        afresh.retain(|key| !absent.has(key));
         let has_lost = async |key: &Key| source.has_lost(key, manifest.log(key)).await;
         for (key, has_lost) in afresh.iter().zip(crate::at_once(&afresh, has_lost).await) {
+            if has_lost.is_err()
+                && source.ends_of_present(std::slice::from_ref(key), &mut absent).await?.is_empty()
+            {
+                continue;
+            }
             if has_lost? {
                 bail!("{key} has lost records that the last backup has; add --full to go on without them");
             }
             *manifest.log_mut(key) = Log::default();
+        }
+        Ok(absent)
+    }
+}
+
+impl Records {
+    /// Fails if the cluster has given up records that the `last` backup has, and this one has not taken over.
+    pub(super) async fn check_given_up(&self, last: &Manifest) -> Result<()> {
+        for (key, offsets) in self.given_up() {
+            let is_same =
+                last.catalog.topics.get(&key.topic.text).is_some_and(|it| it.id == key.topic.source_id);
+            let Some(log) =
+                last.logs.get(&key.topic.text).and_then(|it| it.get(key.index as usize)).filter(|_| is_same)
+            else {
+                continue;
+            };
+            let (start, end) = (offsets.start.max(log.bounds.start), offsets.end);
+            let is_among = |it: BatchHeader<'_>| {
+                it.record_count() > 0 && it.base_offset() < end && start < it.end_offset()
+            };
+            for extent in log.extents.iter().filter(|it| start < it.end) {
+                // A damaged one has no records to save.
+                let batches = self.store().extent(extent).await?.and_then(|it| Batches::verify(it).ok());
+                if batches.is_some_and(|it| it.headers().any(is_among)) {
+                    bail!(
+                        "{key} has given up records from offset {start} until {end} that the last backup has; add --full to go on without them"
+                    );
+                }
+                if end <= extent.end {
+                    break;
+                }
+            }
         }
         Ok(())
     }

@@ -13,6 +13,7 @@ use shoal_base::Offset;
 use tokio::time::{Instant, sleep};
 use uuid::Uuid;
 
+use super::absent::Absent;
 use super::cut::Cut;
 use super::inheriting::grow;
 use super::manifest::Manifest;
@@ -20,16 +21,18 @@ use super::records::Records;
 use super::sifting::sift;
 use super::standby::Standby;
 use super::unmarked::Stable;
-use crate::catalog::{Catalog, Outline, Selection, Topic};
+use crate::catalog::{Catalog, Selection, Topic};
 use crate::cluster::Cluster;
 use crate::ends::Key;
-use crate::flow::Flow;
+use crate::flow::{Deletions, Flow};
 use crate::mirror::News;
 
 /// After so long without a whole cut, any backup is better than none.
 const CUT_TIMEOUT: Duration = Duration::from_secs(45);
 /// A cut that has failed is followed by a rest of so many times its length, in which commits go on.
 const REST: u32 = 4;
+/// Of attempts that have failed where they read a deleted topic again.
+const MOST_RETRIES: u32 = 5;
 const BETWEEN_LOOKS: Duration = Duration::from_secs(2);
 const OVERTAKEN: &str = "records were deleted before they were copied, and it may lack what was made of them";
 
@@ -45,48 +48,47 @@ struct Making<'a, R> {
     doubted: BTreeSet<Key>,
     /// When the last sifting of each began.
     sifted: BTreeMap<Key, Instant>,
+    absent: Absent,
 }
 
 pub async fn copy_to_a_cut(
     source: &Arc<Cluster>,
     backup: &Arc<Records>,
     selection: &Selection,
+    absent: Absent,
     report: &mut impl FnMut(News),
 ) -> Result<()> {
     let (flow, began) = (Flow::start(source.clone(), backup.clone()), Instant::now());
     let (first_cut, doubted, sifted) = Default::default();
-    let mut making = Making { source, backup, selection, report, flow, began, first_cut, doubted, sifted };
+    let mut making =
+        Making { source, backup, selection, report, flow, began, first_cut, doubted, sifted, absent };
+    let mut retries = 0..MOST_RETRIES;
     loop {
         let catalog = source.catalog(selection, false).await?;
-        tokio::select! {
-            () = await_deletion(source, selection, catalog.outline()) => {}
-            is_done = making.attempt(catalog) => if is_done? {
-                return Ok(());
-            }
-        }
-    }
-}
-
-async fn await_deletion(source: &Cluster, selection: &Selection, outline: Outline) {
-    loop {
-        sleep(BETWEEN_LOOKS).await;
-        if source.outline(selection).await.is_ok_and(|now| !now.has_all_of(&outline)) {
-            return;
+        let keys = keys_of(&catalog, |_| true);
+        match making.attempt(catalog).await {
+            Ok(true) => return Ok(()),
+            Ok(false) => {}
+            Err(_)
+                if retries.next().is_some()
+                    && source.note_deletions(keys.iter(), &mut making.absent).await? => {}
+            Err(error) => return Err(error),
         }
     }
 }
 
 impl<R: FnMut(News)> Making<'_, R> {
-    /// Gives whether it was the last. It may be dropped at any point.
+    /// Gives whether it was the last.
     async fn attempt(&mut self, catalog: Catalog) -> Result<bool> {
         let (source, selection) = (self.source, self.selection);
         let (plain, keys) = (keys_of(&catalog, |topic| !topic.is_compacted()), keys_of(&catalog, |_| true));
         Standby::read(source, selection).await?;
         self.backup.manifest().follow(catalog.clone())?;
         // Compacted topics come late, so that they are seldom read for longer than a tombstone lives.
-        let ends = BTreeMap::from_iter(plain.iter().zip(source.ends(&plain).await?));
-        self.copy(&keys, &Vec::from_iter(keys.iter().map(|key| ends.get(key).copied().unwrap_or(0)))).await?;
-        self.copy(&keys, &source.ends(&keys).await?).await?;
+        let ends = source.ends_of_present(&plain, &mut self.absent).await?;
+        self.copy(&keys.iter().map(|key| (key.clone(), ends.get(key).copied().unwrap_or(0))).collect())
+            .await?;
+        self.copy_to_the_ends(&keys).await?;
         self.gather_doubts(&source.catalog(selection, false).await?);
         // No backup ends before its next cut, so these need not wait.
         self.flow.repeat(&self.flow.seen_deletions());
@@ -94,19 +96,19 @@ impl<R: FnMut(News)> Making<'_, R> {
             self.sift(&keys).await?;
         }
 
-        let deletions = source.deletions(&keys).await?;
+        let deletions = Deletions(source.starts_of_present(&keys, &mut self.absent).await?);
         self.flow.repeat(&deletions);
         let earlier = Standby::read(source, selection).await?;
         let holding = source.holding_topics().await?;
-        let stable = Stable::read(source, self.backup, &keys).await?;
+        let stable = Stable::read(source, self.backup, &keys, &mut self.absent).await?;
         let cutting = Instant::now();
         let is_last = self.first_cut.get_or_insert(cutting).elapsed() > CUT_TIMEOUT;
-        let Cut { groups, ends, is_whole } = source.cut(&keys).await?;
+        let Cut { groups, mut ends, is_whole } = source.cut(&keys, &mut self.absent).await?;
         let rest = if is_whole { Duration::ZERO } else { REST * cutting.elapsed() };
         let (later, standby, ()) = tokio::try_join!(
             source.catalog(selection, false),
             Standby::read(source, selection),
-            self.copy(&keys, &ends)
+            self.copy(&ends)
         )?;
         self.gather_doubts(&later);
         let overtaking = self.flow.overtaking_deletions();
@@ -114,18 +116,18 @@ impl<R: FnMut(News)> Making<'_, R> {
         if is_overtaken {
             // Even a backup that is flawed has every record from its starts to its ends.
             self.flow.repeat(&overtaking);
-            self.copy(&keys, &ends).await?;
+            self.copy(&ends).await?;
         }
-        let unmarked = stable.unmarked(source, self.backup).await?;
+        ends.retain(|key, _| !self.absent.has(key));
+        let unmarked = stable.unmarked(source, self.backup, &self.absent).await?;
         let report = |progress| (self.report)(News::Progress(progress));
-        let has_stages = standby
-            .add_stages(source, selection, self.backup, keys.iter().cloned().zip(ends.clone()), report)
-            .await?;
+        let has_stages =
+            standby.add_stages(source, selection, self.backup, ends.clone().into_iter(), report).await?;
         {
             let mut manifest = self.backup.manifest();
-            let has_overrun = keys.iter().zip(ends).any(|(key, end)| manifest.log(key).bounds.end != end);
+            let has_overrun = ends.iter().any(|(key, &end)| manifest.log(key).bounds.end != end);
             let has_grown = !catalog.outline().has_all_of(&later.outline());
-            for key in &keys {
+            for key in ends.keys() {
                 let log = manifest.log_mut(key);
                 let committed =
                     log.open_transactions().filter(|it| unmarked.contains(&(key.clone(), it.producer.id)));
@@ -136,7 +138,9 @@ impl<R: FnMut(News)> Making<'_, R> {
                 .objections
                 .iter()
                 .map(|flaw| format!("its cluster is a standby, where {flaw}"));
-            manifest.flaws = inherited.chain(is_overtaken.then(|| OVERTAKEN.into())).collect();
+            let lacking = self.absent.flaw();
+            manifest.flaws =
+                inherited.chain(is_overtaken.then(|| OVERTAKEN.into())).chain(lacking.clone()).collect();
             manifest.cut_unix_ms = earlier.verdict.unix_ms;
             manifest.may_be_torn = !is_whole
                 || !has_stages
@@ -147,7 +151,11 @@ impl<R: FnMut(News)> Making<'_, R> {
                 || !manifest.flaws.is_empty();
             manifest.groups = groups;
             manifest.holding = holding.into_iter().filter(|it| catalog.topics.contains_key(it)).collect();
-            if is_last || !manifest.may_be_torn {
+            if is_last || lacking.is_some() || !manifest.may_be_torn {
+                let Manifest { catalog, logs, holding, .. } = &mut *manifest;
+                catalog.topics.retain(|_, it| !self.absent.deleted.contains(&it.id));
+                logs.retain(|name, _| catalog.topics.contains_key(name));
+                holding.retain(|name| catalog.topics.contains_key(name));
                 return Ok(true);
             }
         }
@@ -155,9 +163,33 @@ impl<R: FnMut(News)> Making<'_, R> {
         Ok(false)
     }
 
-    async fn copy(&mut self, keys: &[Key], ends: &[Offset]) -> Result<()> {
-        self.flow.copy(keys.iter().cloned().zip(ends.iter().copied().map(Some)));
-        self.flow.finish(|progress| (self.report)(News::Progress(progress))).await
+    async fn copy_to_the_ends(&mut self, keys: &[Key]) -> Result<()> {
+        let ends = self.source.ends_of_present(keys, &mut self.absent).await?;
+        self.copy(&ends).await
+    }
+
+    /// A topic that is deleted meanwhile is left out, and the others go on.
+    async fn copy(&mut self, ends: &BTreeMap<Key, Offset>) -> Result<()> {
+        let Self { source, flow, absent, report, .. } = self;
+        let aim = |absent: &Absent| {
+            flow.copy(
+                ends.iter().filter(|(key, _)| !absent.has(key)).map(|(key, &end)| (key.clone(), Some(end))),
+            );
+        };
+        aim(absent);
+        let watching = async {
+            loop {
+                sleep(BETWEEN_LOOKS).await;
+                let unfinished = flow.unfinished();
+                if source.note_deletions(unfinished.iter(), absent).await.unwrap_or(false) {
+                    aim(absent);
+                }
+            }
+        };
+        tokio::select! {
+            outcome = flow.finish(|progress| report(News::Progress(progress))) => outcome,
+            never = watching => never,
+        }
     }
 
     /// A tombstone outlives its value by `delete.retention.ms`, so a gap that is met sooner has hidden none that matters.
@@ -170,12 +202,12 @@ impl<R: FnMut(News)> Making<'_, R> {
             configs.any(|it| !it.is_compacted() || it.may_purge_within(since.elapsed()))
         };
         self.doubted.extend(self.flow.take_doubts().into_iter().filter(may_have_missed));
-        self.doubted.retain(|key| manifest.log_if_listed(key).is_ok());
+        self.doubted.retain(|key| manifest.log_if_listed(key).is_ok() && !self.absent.has(key));
     }
 
     /// The copy keeps up meanwhile, or it would be overtaken again.
     async fn sift(&mut self, keys: &[Key]) -> Result<()> {
-        self.flow.copy(keys.iter().map(|key| (key.clone(), None)));
+        self.flow.copy(keys.iter().filter(|it| !self.absent.has(it)).map(|key| (key.clone(), None)));
         while let Some(key) = self.doubted.first().cloned() {
             let began = Instant::now();
             sift(self.source, self.backup, &key)
@@ -184,7 +216,7 @@ impl<R: FnMut(News)> Making<'_, R> {
             self.doubted.remove(&key);
             self.sifted.insert(key, began);
         }
-        self.copy(keys, &self.source.ends(keys).await?).await
+        self.copy_to_the_ends(keys).await
     }
 }
 

@@ -1,5 +1,6 @@
 //! Backups: a mirror into an object store that ends, and a mirror out of it that is then promoted.
 
+mod absent;
 mod cut;
 mod inheriting;
 mod making;
@@ -183,13 +184,18 @@ impl Store {
         let last = if full { Manifest::default() } else { last };
         source.check_topics(&earlier_topics, &manifest).await.context("no backup was made")?;
         source.check_gone_topics(&last, &manifest).await.context("no backup was made")?;
-        self.begin_logs(&source, &mut manifest, &last, &mut report).await.context("no backup was made")?;
-
-        let writer = Arc::new(Records::new(self.clone(), manifest));
-        copy_to_a_cut(&source, &writer, &options.selection, &mut report)
+        let absent = self
+            .begin_logs(&source, &mut manifest, &last, &mut report)
             .await
             .context("no backup was made")?;
+
+        let writer = Arc::new(Records::new(self.clone(), manifest));
+        copy_to_a_cut(&source, &writer, &options.selection, absent, &mut report)
+            .await
+            .context("no backup was made")?;
+        writer.check_given_up(&last).await.context("no backup was made")?;
         let mut manifest = writer.manifest().clone();
+        source.discount_moves(&mut manifest.catalog).await;
         manifest.groups.retain(|_, group| {
             group.commits.retain(|topic, _| manifest.catalog.topics.contains_key(topic));
             !group.commits.is_empty()

@@ -1,10 +1,11 @@
 //! A backup as either end of a copy.
 
+use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use shoal_base::{LeaderEpoch, Offset, ProducerEpoch, crc32c};
+use shoal_base::{LeaderEpoch, Offset, ProducerEpoch, Skip, crc32c};
 use shoal_cuts::settle;
 use shoal_metadata::{Bound, CutPart};
 
@@ -21,11 +22,14 @@ pub struct Records {
     manifest: Mutex<Manifest>,
     objects: Arc<AtomicU64>,
     has_met_a_gap: AtomicBool,
+    /// The offsets for which it has been given placeholders, since the cluster has given their records up.
+    given_up: Mutex<Vec<(Key, Range<Offset>)>>,
 }
 
 impl Records {
     pub fn new(store: Store, manifest: Manifest) -> Self {
-        Self { store, manifest: manifest.into(), objects: Arc::default(), has_met_a_gap: false.into() }
+        let (objects, has_met_a_gap, given_up) = Default::default();
+        Self { store, manifest: manifest.into(), objects, has_met_a_gap, given_up }
     }
 
     /// Another that goes on from the same logs, and leaves these as they are.
@@ -36,6 +40,14 @@ impl Records {
     /// Whether compaction had thinned anything that it was given.
     pub fn has_met_a_gap(&self) -> bool {
         self.has_met_a_gap.load(Relaxed)
+    }
+
+    pub fn store(&self) -> &Store {
+        &self.store
+    }
+
+    pub fn given_up(&self) -> Vec<(Key, Range<Offset>)> {
+        self.given_up.lock().expect("nobody panics with the lock").clone()
     }
 
     /// Its logs end with the markers that they [lacked](super::manifest::Log::committed).
@@ -102,6 +114,9 @@ impl Sink for Records {
             let log = manifest.log_if_listed(key)?;
             assert_eq!(log.bounds.end, *from, "a backup has one writer");
             batches.headers().for_each(|batch| log.note_transaction(batch));
+            let placeholders = batches.headers().filter(|&it| Skip::is_placeholder(it));
+            let given_up = placeholders.map(|it| (key.clone(), it.base_offset()..it.end_offset()));
+            self.given_up.lock().expect("nobody panics with the lock").extend(given_up);
             (log.bounds.end, log.last) = (extent.end, batches.headers().last().map(Digest::of));
             log.extents.push(extent);
             Ok(())

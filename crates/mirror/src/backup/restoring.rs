@@ -25,7 +25,7 @@ use crate::mirror::News;
 use crate::plan::{Options, Plan, Planner};
 use crate::uncopied::of_share_groups_behind_a_standby;
 
-/// With it, a producer could make a topic before the restore does.
+/// With it, a producer could make a topic before the restore does, or one that would bar its second run.
 const MAKES_TOPICS: &str = "auto.create.topics.enable";
 const KEEPS_ITS_OWN: &str =
     "this cluster is not new, so its settings, users, ACLs and quotas stay as they are";
@@ -80,6 +80,9 @@ impl Store {
         let mut plan = planner_at(&target).plan(catalog).await?;
         let behind_a_standby = manifest.cut_unix_ms.map(|_| of_share_groups_behind_a_standby());
         plan.preview.differences.extend(manifest.uncopied.iter().cloned().chain(behind_a_standby));
+        plan.preview
+            .differences
+            .extend(commits::clashes(&manifest.groups, &target.groups().await?, |it| selection.has(it)));
         report(News::Preview(plan.preview.clone()));
         plan.preview.refuse_obstacles()?;
         if is_whole {
@@ -125,7 +128,6 @@ impl Store {
         let plan = planner.carry_out_whole(catalog, plan).await?;
         // Another restore may have made some of the topics meanwhile.
         check_earlier_restores(&target, &manifest, &plan).await?;
-        restore_settings(&target, late, promotions, &mut report).await?;
 
         let keys = plan.mirrored();
         self.restore_records(&manifest, &target, &keys, &mut report).await?;
@@ -139,6 +141,7 @@ impl Store {
             target.set_quota(quota.clone(), target.stamp(promotions)).await?;
         }
         target.await_new_consumers(&keys, &ends, confirm).await.context("the records are restored")?;
+        restore_settings(&target, late, promotions, &mut report).await?;
         let alone = unpromoted(&plan).filter(|_| !is_whole).map(|(copy, _)| Fact::Alone(copy.id));
         target.note_facts(alone.chain(is_new.then_some(Fact::Restored)).collect()).await?;
         let held =

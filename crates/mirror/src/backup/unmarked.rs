@@ -1,32 +1,40 @@
 //! A tiered partition that has lost every disk goes on behind its last object, which may lack the markers of its transactions.
 //! Only a reader of committed records still learns their outcomes.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use anyhow::{Result, anyhow};
 use shoal_base::Offset;
 
+use super::absent::Absent;
 use super::records::Records;
 use crate::cluster::Cluster;
 use crate::ends::{Key, Open};
 use crate::verify::Reader;
 
 /// The source's last stable offsets, where the backup has open transactions.
-pub struct Stable(Vec<(Key, Offset)>);
+pub struct Stable(BTreeMap<Key, Offset>);
 
 impl Stable {
-    pub async fn read(source: &Cluster, backup: &Records, keys: &[Key]) -> Result<Self> {
+    pub async fn read(source: &Cluster, backup: &Records, keys: &[Key], absent: &mut Absent) -> Result<Self> {
         let mut keys = keys.to_vec();
         keys.retain(|key| !backup.manifest().log(key).open.is_empty());
-        let offsets = if keys.is_empty() { Vec::new() } else { source.last_stable_offsets(&keys).await? };
-        Ok(Self(keys.into_iter().zip(offsets).collect()))
+        source
+            .ask_present(&keys, absent, |keys| async move { source.ends_now(&keys, true).await })
+            .await
+            .map(Self)
     }
 
     /// The backup has since reached later ends. Gives the producers whose committed records still lack a marker in it.
-    pub async fn unmarked(self, source: &Arc<Cluster>, backup: &Records) -> Result<BTreeSet<(Key, i64)>> {
+    pub async fn unmarked(
+        self,
+        source: &Arc<Cluster>,
+        backup: &Records,
+        absent: &Absent,
+    ) -> Result<BTreeSet<(Key, i64)>> {
         let mut committed = BTreeSet::new();
-        for (key, stable) in self.0 {
+        for (key, stable) in self.0.into_iter().filter(|(key, _)| !absent.has(key)) {
             let open = Vec::from_iter(backup.manifest().log(&key).open_transactions());
             for Open { producer, offsets } in open.into_iter().filter(|it| it.offsets.end <= stable) {
                 let last = offsets.end - 1..offsets.end;

@@ -81,6 +81,7 @@ impl<T> Answer<T> {
     }
 }
 
+pub(crate) const NO_LEADER: &str = "the partition has no leader";
 const SOURCE: &str = "the source";
 
 impl Cluster {
@@ -160,8 +161,7 @@ impl Cluster {
         let topic =
             topic.ok_or_else(|| format!("{} does not have the topic, or has made it anew", self.role))?;
         let leader = topic.leaders.get(&key.index).filter(|(leader, _)| leader.0 >= 0);
-        let &(leader, epoch) =
-            leader.ok_or_else(|| format!("the partition has no leader at {}", self.role))?;
+        let &(leader, epoch) = leader.ok_or_else(|| format!("{NO_LEADER} at {}", self.role))?;
         Ok(Asked { item, name: topic.name.clone(), id: topic.id, index: key.index, leader, epoch })
     }
 

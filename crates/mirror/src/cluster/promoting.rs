@@ -80,7 +80,7 @@ impl Cluster {
                 .chain(group.assigned.iter().map(|(topic, _)| topic))
                 .any(|it| names.contains(it))
         };
-        let mut earlier = self.groups().await?;
+        let mut earlier = self.groups_with_members().await?;
         earlier
             .retain(|name, group| !group.members.is_empty() && reads_them(group) && !released.contains(name));
         let evict = async |(name, group): (&String, &Group)| {

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Result, anyhow};
-use kafka_protocol::ResponseError::InconsistentTopicId;
+use kafka_protocol::ResponseError::{InconsistentTopicId, PolicyViolation};
 use kafka_protocol::messages::describe_producers_request::TopicRequest;
 use kafka_protocol::messages::fetch_request::{FetchPartition, FetchTopic};
 use kafka_protocol::messages::fetch_response::PartitionData;
@@ -25,7 +25,6 @@ use tokio::time::{Instant, sleep};
 use super::{Answer, Asked, Cluster, by_topic};
 use crate::catalog::tombstone_life;
 use crate::ends::{Batches, Bounds, Cursor, Density, Fetched, Key, Limits, Located, Open, Outcome, Source};
-use crate::flow::Deletions;
 
 const BACKOFF: Duration = Duration::from_millis(200);
 const CONSUMER: BrokerId = BrokerId(-1);
@@ -69,24 +68,36 @@ impl Source for Cluster {
 
 impl Cluster {
     pub(super) async fn describe_open(&self, keys: &[Key]) -> Vec<Outcome<Vec<Open>>> {
-        let describe = async |leader, asked: Vec<Asked<'_, Key>>| {
-            let topics = by_topic(&asked).map(|asked| {
-                let indexes = asked.iter().map(|it| it.index).collect();
-                TopicRequest::default().with_name(asked[0].name.clone()).with_partition_indexes(indexes)
-            });
-            let request = DescribeProducersRequest::default().with_topics(topics.collect());
-            let response = self.client.call_once(leader, &request).await?;
-            let all =
-                response.topics.iter().flat_map(|topic| topic.partitions.iter().map(|it| (&topic.name, it)));
-            let answers = all.map(|(name, it)| {
-                let open = it.active_producers.iter().filter(|it| it.current_txn_start_offset >= 0);
-                let open = open.map(|it| Open {
-                    producer: ProducerEpoch { id: it.producer_id.0, epoch: it.producer_epoch as i16 },
-                    offsets: it.current_txn_start_offset..Offset::MAX,
+        let describe = async |leader, mut asked: Vec<Asked<'_, Key>>| {
+            let mut answers = Vec::new();
+            while !asked.is_empty() {
+                let topics = by_topic(&asked).map(|asked| {
+                    let indexes = asked.iter().map(|it| it.index).collect();
+                    TopicRequest::default().with_name(asked[0].name.clone()).with_partition_indexes(indexes)
                 });
-                Answer::named(name, it.partition_index, it.error_code, open.collect())
-            });
-            Ok(answers.collect())
+                let request = DescribeProducersRequest::default().with_topics(topics.collect());
+                let response = self.client.call_once(leader, &request).await?;
+                let all = response
+                    .topics
+                    .iter()
+                    .flat_map(|topic| topic.partitions.iter().map(|it| (&topic.name, it)));
+                // Shoal refuses the partitions for which its answer has no room.
+                let (refused, told): (Vec<_>, Vec<_>) =
+                    all.partition(|(_, it)| it.error_code == PolicyViolation.code());
+                let (again, told) = if told.is_empty() { (told, refused) } else { (refused, told) };
+                answers.extend(told.into_iter().map(|(name, it)| {
+                    let open = it.active_producers.iter().filter(|it| it.current_txn_start_offset >= 0);
+                    let open = open.map(|it| Open {
+                        producer: ProducerEpoch { id: it.producer_id.0, epoch: it.producer_epoch as i16 },
+                        offsets: it.current_txn_start_offset..Offset::MAX,
+                    });
+                    Answer::named(name, it.partition_index, it.error_code, open.collect())
+                }));
+                let again =
+                    BTreeSet::from_iter(again.into_iter().map(|(name, it)| (name, it.partition_index)));
+                asked.retain(|it| again.contains(&(&it.name, it.index)));
+            }
+            Ok(answers)
         };
         self.ask_leaders(keys, |key| key, describe).await
     }
@@ -232,10 +243,6 @@ impl Cluster {
     /// As [`Source::locate`], through a failover.
     pub(crate) async fn locate_all(&self, keys: &[Key]) -> Result<Vec<Located>> {
         self.insist(keys, |keys| async move { self.locate(&keys).await }).await
-    }
-
-    pub(crate) async fn deletions(&self, keys: &[Key]) -> Result<Deletions> {
-        Ok(Deletions::of(keys, self.locate_all(keys).await?.iter().map(|it| it.bounds.start)))
     }
 
     pub(crate) async fn ends(&self, keys: &[Key]) -> Result<Vec<Offset>> {

@@ -1,6 +1,7 @@
 //! A cluster's topics, with their configs and what they are copies of.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use kafka_protocol::ResponseError;
@@ -10,7 +11,7 @@ use kafka_protocol::messages::{CreateTopicsRequest, DescribeConfigsRequest};
 use serde::de::DeserializeOwned;
 use shoal_client::{Error, Scope, Target, check, topic_name};
 use shoal_metadata::Stamp;
-use shoal_status::{DeletedTopics, MirroredTopic, Question};
+use shoal_status::{DeletedTopics, MirroredTopic, Question, Status};
 
 use kafka_protocol::messages::describe_configs_response::DescribeConfigsResult;
 
@@ -18,6 +19,7 @@ use super::{Cluster, tags_of};
 use crate::catalog::{Catalog, Outline, Selection, Topic};
 
 const TOPIC: i8 = 2;
+const ASKING_FOR_MOVES: Duration = Duration::from_secs(3);
 const DESCRIBE_ATTEMPTS: u32 = 5;
 pub(crate) const GIVEN_TO_THE_TOPIC: i8 = 1;
 pub(super) const GIVEN_TO_ALL_BROKERS: i8 = 3;
@@ -80,6 +82,36 @@ impl Cluster {
         let catalog = self.catalog(selection, with_access).await?;
         let (alarm, closures) = tokio::try_join!(self.alarm(), self.closures())?;
         Ok(Catalog { alarm, closures, ..catalog })
+    }
+
+    /// A partition that is being moved lists the replicas that leave and those that arrive. Gives whether any did.
+    ///
+    /// Only a topic's first copy needs this, and it does without if the controller does not tell.
+    pub(crate) async fn discount_moves(&self, catalog: &mut Catalog) -> bool {
+        let reading = async { tokio::try_join!(self.client.moves(), self.client.metadata(None)) };
+        let Ok(Ok((moves, metadata))) = tokio::time::timeout(ASKING_FOR_MOVES, reading).await else {
+            return false;
+        };
+        let mut has_changed = false;
+        for listed in &metadata.topics {
+            let Some(name) = listed.name.as_ref().map(|it| it.as_str()) else { continue };
+            let Some(topic) = catalog.topics.get_mut(name).filter(|it| it.id == listed.topic_id) else {
+                continue;
+            };
+            let staying = listed.partitions.iter().map(|it| {
+                let destination = moves.get(name).and_then(|moves| moves.get(&it.partition_index));
+                destination.map_or(it.replica_nodes.len(), Vec::len)
+            });
+            let copies = staying.min().unwrap_or(topic.copies);
+            has_changed |= std::mem::replace(&mut topic.copies, copies) != copies;
+        }
+        has_changed
+    }
+
+    /// Of a Shoal, with those that are down.
+    pub(crate) async fn brokers_on_record(&self) -> Result<usize> {
+        let status: Status = self.needed("count the brokers", self.client.ask(&Question::Status).await)?;
+        Ok(status.brokers.iter().filter(|it| !it.draining).count())
     }
 
     /// Leaves out those that have just been deleted. A broker that is behind says the same of a new topic, so a list must agree.

@@ -3,7 +3,7 @@
 //! Its coordinator says so. One that no coordinator tells of, as Kafka hides those that the user may not describe, counts while it
 //! has a transaction open. A leader takes a transaction for ended before its marker is replicated, so leaders alone cannot tell.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::{Result, anyhow, ensure};
@@ -13,27 +13,30 @@ use kafka_protocol::messages::ListTransactionsRequest;
 use shoal_client::{BrokerId, Edge, Error, Target, check};
 use shoal_metadata::MIRROR_TAG;
 use shoal_status::UNLISTED_TAG;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use super::Cluster;
 use crate::ends::Key;
 
 /// A cut with a silent broker ends, and another begins with the brokers that are left.
 const ASKING: Duration = Duration::from_secs(2);
+/// A partition's leader tells of all its producers, which may be thousands. So one that has no transactions any more is not asked.
+const REMEMBERED: Duration = Duration::from_secs(10);
 
 /// What earlier rounds have learnt. With it a round's question takes one round trip, so more producers are still throughout.
 #[derive(Default)]
 pub(crate) struct Coordinators {
-    /// The partitions that have had an open transaction.
-    transactional: BTreeSet<Key>,
+    /// The partitions that have lately had an open transaction, each with when that was last seen.
+    transactional: BTreeMap<Key, Instant>,
 }
 
 impl Cluster {
     /// Of those that write to these partitions.
     pub(crate) async fn committing(&self, keys: &[Key], known: &mut Coordinators) -> Result<BTreeSet<i64>> {
         let brokers = self.brokers();
+        known.transactional.retain(|_, seen| seen.elapsed() < REMEMBERED);
         let (suspects, others): (Vec<_>, Vec<_>) =
-            keys.iter().cloned().partition(|it| known.transactional.contains(it));
+            keys.iter().cloned().partition(|it| known.transactional.contains_key(it));
         let (open, unstable, told) = tokio::join!(
             self.open_producers(&suspects),
             self.unstable(&others),
@@ -41,7 +44,8 @@ impl Cluster {
         );
         let (mut open, unstable, Told { committing, undecided, hides_commits }) = (open?, unstable?, told?);
         open.extend(self.open_producers(&unstable).await?);
-        known.transactional.extend(unstable);
+        known.transactional.extend(open.keys().chain(&unstable).map(|key| (key.clone(), Instant::now())));
+        let open = BTreeSet::from_iter(open.into_values().flatten());
         if !hides_commits {
             return Ok(&(&open - &undecided) | &committing);
         }
@@ -61,11 +65,14 @@ impl Cluster {
         Ok(unstable)
     }
 
-    async fn open_producers(&self, keys: &[Key]) -> Result<BTreeSet<i64>> {
-        let mut producers = BTreeSet::new();
+    /// Of the partitions that have any.
+    async fn open_producers(&self, keys: &[Key]) -> Result<BTreeMap<Key, Vec<i64>>> {
+        let mut producers = BTreeMap::new();
         for (key, open) in keys.iter().zip(self.describe_open(keys).await) {
-            producers
-                .extend(open.map_err(|words| anyhow!("{key}: {words}"))?.iter().map(|it| it.producer.id));
+            let open = Vec::from_iter(
+                open.map_err(|words| anyhow!("{key}: {words}"))?.iter().map(|it| it.producer.id),
+            );
+            producers.extend((!open.is_empty()).then(|| (key.clone(), open)));
         }
         Ok(producers)
     }

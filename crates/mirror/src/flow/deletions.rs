@@ -13,7 +13,7 @@ use crate::ends::Key;
 
 /// Where a source's partitions were seen to start.
 #[derive(Default)]
-pub struct Deletions(BTreeMap<Key, Offset>);
+pub struct Deletions(pub BTreeMap<Key, Offset>);
 
 impl Deletions {
     pub fn of(keys: &[Key], starts: impl IntoIterator<Item = Offset>) -> Self {

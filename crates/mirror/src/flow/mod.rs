@@ -142,6 +142,10 @@ impl State {
             && self.goal.zip(self.copied).is_some_and(|(goal, copied)| copied.end >= goal)
     }
 
+    fn is_finished(&self) -> bool {
+        self.has_reached_goal() && self.due_start().is_none()
+    }
+
     fn due_start(&self) -> Option<Offset> {
         let Bounds { start, end } = self.copied.filter(|_| self.joined_in.is_some())?;
         Some(self.wanted_start()).filter(|&theirs| start < theirs && theirs <= end)
@@ -228,13 +232,17 @@ impl Flow {
         self.board.all().into_iter().filter(is_doubted).map(|it| it.key.clone()).collect()
     }
 
+    /// The partitions for which [`Self::finish`] waits.
+    pub fn unfinished(&self) -> Vec<Key> {
+        self.board.all().into_iter().filter(|it| !it.state().is_finished()).map(|it| it.key.clone()).collect()
+    }
+
     /// Waits until every partition has reached its goal, and has deleted what it may.
     pub async fn finish(&self, mut report: impl FnMut(Progress)) -> Result<()> {
-        let is_done = |state: &State| state.has_reached_goal() && state.due_start().is_none();
         let (mut best, mut probed, mut since) = ((0, u64::MAX, usize::MAX), 0, Instant::now());
         loop {
             let mut left = self.board.all();
-            left.retain(|partition| !is_done(&partition.state()));
+            left.retain(|partition| !partition.state().is_finished());
             let progress = self.progress();
             let probing = self.probed();
             if std::mem::replace(&mut probed, probing) < probing {

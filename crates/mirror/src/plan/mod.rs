@@ -24,7 +24,7 @@ pub(crate) use self::moves::Moves;
 use self::seen::{Mark, Seen};
 use crate::catalog::{Acl, Catalog, Outline, Selection, Topic, promotions};
 use crate::cluster::{Cluster, Mirrored, called_off};
-use crate::ends::Key;
+use crate::ends::{Key, Name};
 
 const STAYS_DELETED: &str = "promoted and then deleted here, so copied again only after `shoal mirror reopen --from` with its name in --topics";
 
@@ -144,6 +144,19 @@ impl Plan {
         mirrored.map(|(topic, copy)| (copy, topic.id, topic.partitions)).chain(orphans)
     }
 
+    /// The partitions of all that [is held](Self::held).
+    pub fn held_keys(&self) -> Vec<Key> {
+        let keys = self.held().flat_map(|(copy, source_id, partitions)| {
+            Name { text: copy.name.clone(), source_id, copy_id: copy.id }.keys(partitions)
+        });
+        keys.collect()
+    }
+
+    /// The copies whose topics are gone from the source.
+    pub fn orphans(&self) -> impl Iterator<Item = &MirroredTopic> {
+        self.orphans.iter().map(|(copy, _)| copy)
+    }
+
     /// A sentence for each step that has yet to be taken.
     pub fn pending(&self) -> Vec<String> {
         let topics = self.topic_steps.iter().map(|(name, step)| match step {
@@ -196,6 +209,7 @@ impl Planner {
             target: mirrored,
             ..Plan::default()
         };
+        let mut on_record = None;
         let is_held = source.alarm == Alarm::Decisions && plan.is_resumed;
         for (name, topic) in source.topics.iter().filter(|(name, _)| selection.has(name)) {
             let (copy, present) = (mirrors.remove(name), target.topics.get(name));
@@ -230,12 +244,13 @@ impl Planner {
                 None if present.is_some() => Some("exists here already, and is no copy"),
                 None => {
                     let config = self.configs.wanted(&self.target, &settings, name, topic, &mut plan).await?;
-                    let copies = self
-                        .options
-                        .copies
-                        .or((topic.copies <= target.brokers).then_some(topic.copies as u16));
-                    if copies.is_none() {
-                        let brokers = count(target.brokers, "broker");
+                    if topic.copies > target.brokers && on_record.is_none() {
+                        on_record = Some(self.target.brokers_on_record().await?.max(1));
+                    }
+                    let brokers = on_record.unwrap_or(target.brokers);
+                    let copies = self.options.copies.or(Some(topic.copies.min(brokers) as u16));
+                    if self.options.copies.is_none() && brokers < topic.copies {
+                        let brokers = count(brokers, "broker");
                         plan.note(
                             format!("topic {name}"),
                             format!("fewer copies, since this cluster has {brokers}"),

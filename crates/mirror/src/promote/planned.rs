@@ -46,7 +46,7 @@ impl Mirror {
     ) -> Result<Vec<String>> {
         let (_, plan) = self.first_look().await?;
         ensure!(
-            !plan.copies.is_empty(),
+            !plan.copies.is_empty() || plan.orphans().next().is_some(),
             "no topic of that source is mirrored here; run `shoal mirror` first"
         );
         plan.preview.refuse_obstacles()?;
@@ -66,9 +66,10 @@ impl Mirror {
             None => self.close_promoted(&plan, &rest.groups).await?,
             stays_open => stays_open,
         };
-        warning.into_iter().for_each(&mut warn);
+        let flaws = plan.orphans().flat_map(|it| plan.target.of(it).flaws.values().cloned());
+        warning.into_iter().chain(flaws).for_each(&mut warn);
         self.check_unchanged(&plan, rest, warn).await?;
-        Ok(plan.copies.keys().cloned().collect())
+        Ok(plan.copies.keys().chain(plan.orphans().map(|it| &it.name)).cloned().collect())
     }
 
     /// Gives the last cut, and any warning that the source stays open.
@@ -102,7 +103,7 @@ impl Mirror {
                 PlannedStep::Reopen => {
                     Ok(closing.open(&closed.take().unwrap_or_default()).await.context(MAY_BE_CLOSED)?)
                 }
-                PlannedStep::Promote => match self.promote_copies(session, &rest.keys).await {
+                PlannedStep::Promote => match self.promote_copies(session).await {
                     Err(error) if stays_open.is_none() => return Err(error.context(MAY_BE_CLOSED)),
                     outcome => Ok(outcome?),
                 },
@@ -147,7 +148,7 @@ impl Mirror {
             return Ok(Some(objection));
         }
         let plan = self.writing_to(self.target.clone()).look().await?.1;
-        Ok(if let Some(key) = session.undrained(&rest.keys) {
+        Ok(if let Some(key) = session.undrained(&session.last_plan().held_keys()) {
             Some(format!("the source is still committing transactions in {key}; stop its producers"))
         } else if !rest.catalog.outline().has_all_of(&plan.outline)
             || closed.is_some_and(|it| *it != rest.keys)
@@ -158,11 +159,15 @@ impl Mirror {
         })
     }
 
-    async fn promote_copies(&self, session: &Session, keys: &[Key]) -> Result<()> {
+    /// Also those whose topics are gone from the source. No cut would come for them, and their groups would wait for ever.
+    async fn promote_copies(&self, session: &Session) -> Result<()> {
         let plan = session.last_plan();
+        let keys = &plan.held_keys();
         let renewed = session.target.topics_to_renew(keys, &self.planner.options.selection).await?;
         let copies = plan.copies.values().filter(|(_, copy)| !copy.mirror.is_promoted);
-        let copies = Vec::from_iter(copies.map(|(topic, copy)| (copy, topic.epoch)));
+        let copies = Vec::from_iter(
+            copies.map(|(topic, copy)| (copy, topic.epoch)).chain(plan.orphans().map(|it| (it, 0))),
+        );
         session.target.promote_copies(&copies, keys, |copy| renewed.contains(&copy.name)).await
     }
 
@@ -242,7 +247,8 @@ impl Mirror {
     /// Why the source is still in use. The copies have these ends, and the source had the `earlier` groups a while ago.
     async fn objection(&self, keys: &[Key], ends: &[Offset], earlier: &Groups) -> Result<Option<String>> {
         // In this order, a transaction that commits meanwhile shows in one of them.
-        let (pending, groups) = (self.source.group_in_transaction(keys).await?, self.source.groups().await?);
+        let (pending, groups) =
+            (self.source.group_in_transaction(keys).await?, self.source.groups_with_members().await?);
         let (stable, located) =
             (self.source.last_stable_offsets(keys).await?, self.source.locate_all(keys).await?);
         let starts = Vec::from_iter(located.iter().map(|it| it.bounds.start));

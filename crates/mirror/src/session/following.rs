@@ -14,6 +14,8 @@ use crate::mirror::{News, Warnings};
 
 const BETWEEN_REPORTS: Duration = Duration::from_millis(500);
 const BETWEEN_CUTS: Duration = Duration::from_millis(800);
+/// Groups and transactions wait for each cut.
+const LONGEST_BETWEEN_CUTS: Duration = Duration::from_secs(2);
 /// After a cut that was void.
 const SOON: Duration = Duration::from_millis(100);
 /// A look at a large cluster is followed by a rest of so many times its length.
@@ -27,7 +29,8 @@ impl Session {
     pub async fn follow(&self, told: &BTreeSet<String>, report: &impl Fn(News)) -> Infallible {
         let (last_cut, has_cut) = (std::cell::Cell::new(Instant::now()), Notify::new());
         let cutting = async {
-            let (mut cutting, mut pace) = (Cutting::default(), Pace::new(BETWEEN_CUTS));
+            let (mut cutting, mut pace) =
+                (Cutting::default(), Pace { longest_rest: LONGEST_BETWEEN_CUTS, ..Pace::new(BETWEEN_CUTS) });
             let (mut warnings, mut deleted) = (Warnings::default(), Instant::now());
             loop {
                 match self.take_cut(&mut cutting).await {
@@ -123,6 +126,7 @@ impl Session {
 /// Keeps the looks at a large cluster from being a load on it. One that was slow only for a failure does not count.
 struct Pace {
     least_rest: Duration,
+    longest_rest: Duration,
     began: Instant,
     /// How long the last looks took.
     took: [Duration; 8],
@@ -130,14 +134,14 @@ struct Pace {
 
 impl Pace {
     fn new(least_rest: Duration) -> Self {
-        Self { least_rest, began: Instant::now(), took: Default::default() }
+        Self { least_rest, longest_rest: LONGEST_REST, began: Instant::now(), took: Default::default() }
     }
 
     async fn rest(&mut self) {
         self.took.rotate_left(1);
         self.took[0] = self.began.elapsed();
         let quickest = self.took.into_iter().min().unwrap_or_default();
-        sleep((REST * quickest).clamp(self.least_rest, LONGEST_REST)).await;
+        sleep((REST * quickest).clamp(self.least_rest, self.longest_rest)).await;
         self.began = Instant::now();
     }
 }

@@ -1,6 +1,6 @@
 //! The target as a mirror's flow sees it. The [`Writer`] sends each piece into its copy, or into that one's stage.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use anyhow::Result;
@@ -25,7 +25,6 @@ pub(crate) struct Intake {
     writer: Mutex<Writer>,
     /// A stage has more for its copy.
     pub has_more: Notify,
-    making_stage: tokio::sync::Mutex<()>,
     /// The partitions with a made-up tombstone that no cut has passed, each with the end of its piece.
     ///
     /// Such a tombstone is a plain record, and may stand for a part of a transaction whose other markers no cut covers. No
@@ -44,13 +43,7 @@ pub(super) fn flaw_of(key: &Key, has_made_up: bool) -> Fact {
 
 impl Intake {
     pub fn new(staged: Staged, writer: Writer) -> Arc<Self> {
-        Arc::new(Self {
-            staged,
-            writer: writer.into(),
-            has_more: Notify::new(),
-            making_stage: Default::default(),
-            made_up: Default::default(),
-        })
+        Arc::new(Self { staged, writer: writer.into(), has_more: Notify::new(), made_up: Default::default() })
     }
 
     pub fn writer(&self) -> MutexGuard<'_, Writer> {
@@ -73,35 +66,27 @@ impl Intake {
         Ok(())
     }
 
-    async fn make_stage(&self, key: &Key) -> Result<()> {
-        let (_one_at_a_time, target) = (self.making_stage.lock().await, &self.staged.cluster);
-        if self.staged.stage_of(key).is_none() {
-            target.make_stage(key.topic.copy_id).await?;
+    /// These partitions are about to use their stages for the first time.
+    async fn make_stages(&self, keys: &[&Key]) -> Result<()> {
+        let target = &self.staged.cluster;
+        let lacking = BTreeSet::from_iter(
+            keys.iter().filter(|it| self.staged.stage_of(it).is_none()).map(|it| it.topic.copy_id),
+        );
+        let made = crate::at_once(Vec::from_iter(lacking), |copy| target.make_stage(copy)).await;
+        if !made.is_empty() {
             self.staged.learn(&target.mirrored().await?);
         }
-        target.locate_all(self.staged.stage_of(key).as_slice()).await.map(drop)
+        target.locate_all(&Vec::from_iter(keys.iter().filter_map(|it| self.staged.stage_of(it)))).await?;
+        made.into_iter().collect()
     }
 
-    /// Gives the piece as it is to be written.
-    async fn route(&self, piece: &Piece) -> Outcome<(Piece, Route)> {
-        let Piece { key, from, batches, is_thinned } = piece;
+    fn route(&self, Piece { key, from, batches, is_thinned }: &Piece) -> Outcome<Route> {
         let has_gap = *is_thinned || batches.has_gaps(*from) || batches.headers().any(is_stand_in);
         let entries = batches.each().filter_map(Entry::of).collect();
         let route = self.tell(key, |writer, place| {
             writer.route(shoal_cuts::Piece { place, from: *from, has_gap, entries })
         });
-        match route.flatten().ok_or(GONE)? {
-            Route::Copy => Ok((piece.clone(), Route::Copy)),
-            route @ Route::Stage { log_end } => {
-                if log_end == 0 {
-                    self.make_stage(key).await.map_err(|error| format!("{error:#}"))?;
-                }
-                Ok((
-                    Piece { key: self.staged.stage_of(key).ok_or(GONE)?, from: log_end, ..piece.clone() },
-                    route,
-                ))
-            }
-        }
+        route.flatten().ok_or(GONE.into())
     }
 }
 
@@ -146,10 +131,27 @@ impl Sink for Intake {
     }
 
     async fn write(&self, pieces: &[Piece]) -> Vec<Outcome<()>> {
-        let (mut routed, mut routes) = (Vec::new(), Vec::new());
-        for piece in pieces {
-            routes.push(self.route(piece).await.map(|(piece, route)| (routed.push(piece), route).1));
-        }
+        const FIRST: Outcome<Route> = Ok(Route::Stage { log_end: 0 });
+        let routes = Vec::from_iter(pieces.iter().map(|it| self.route(it)));
+        let first = Vec::from_iter(
+            pieces.iter().zip(&routes).filter(|(_, route)| **route == FIRST).map(|(it, _)| &it.key),
+        );
+        let failure = if first.is_empty() { None } else { self.make_stages(&first).await.err() };
+        let mut routed = Vec::new();
+        let routes = Vec::from_iter(pieces.iter().zip(routes).map(|(piece, route)| {
+            routed.push(match route.clone()? {
+                Route::Copy => piece.clone(),
+                Route::Stage { log_end } => {
+                    let why = || failure.as_ref().map_or(GONE.into(), |error| format!("{error:#}"));
+                    Piece {
+                        key: self.staged.stage_of(&piece.key).ok_or_else(why)?,
+                        from: log_end,
+                        ..piece.clone()
+                    }
+                }
+            });
+            route
+        }));
         let mut written = self.staged.cluster.write(&routed).await.into_iter();
         let outcomes = pieces.iter().zip(routes).map(|(Piece { key, batches, .. }, route)| {
             let (route, end) = (route?, batches.end().expect("a piece has a batch"));

@@ -18,7 +18,6 @@ use std::time::Duration;
 use anyhow::{Result, anyhow, ensure};
 use shoal_cuts::{Copy, Place, Writer};
 use shoal_metadata::{CutScope, Fact, Purpose, Term};
-use shoal_status::MirroredTopic;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep};
 use uuid::Uuid;
@@ -29,7 +28,7 @@ pub(crate) use self::intake::{Intake, LOST, MADE_UP};
 use self::intake::{flaw_of, place_of};
 use crate::catalog::{Outline, Selection};
 use crate::cluster::{Cluster, Staged};
-use crate::ends::{Key, Name, Sink};
+use crate::ends::{Key, Sink};
 use crate::flow::{Flow, LASTING, Progress};
 use crate::mirror::Mirror;
 use crate::plan::Plan;
@@ -154,16 +153,14 @@ impl Session {
     }
 
     async fn adopt(&self, plan: Plan) -> Rc<Plan> {
-        let (plan, keys) = (Rc::new(plan), |(copy, source, partitions): (&MirroredTopic, _, _)| {
-            Name { text: copy.name.clone(), source_id: source, copy_id: copy.id }.keys(partitions)
-        });
+        let plan = Rc::new(plan);
         self.intake.staged.learn(&plan.target);
         for (key, end) in self.flow.source_ends() {
             self.intake.tell(&key, |writer, place| writer.handle_source_end(place, end));
         }
         self.intake.writer().handle_plan(copies_of(&plan), promoted_of(&plan));
         self.intake.writer().handle_young(plan.young.iter().copied());
-        self.keys.replace(plan.held().flat_map(keys).map(|key| (place_of(&key), key)).collect());
+        self.keys.replace(plan.held_keys().into_iter().map(|key| (place_of(&key), key)).collect());
         let topics = plan.copies.values().map(|(topic, _)| topic).chain(plan.moves.deleted.values());
         self.outline.replace(Outline(topics.map(|it| (it.id, it.partitions)).collect()));
         self.flow.copy(plan.mirrored().into_iter().map(|key| (key, None)));

@@ -134,6 +134,7 @@ impl Mirror {
         let (released, give_up) = (self.target.copies().await?.released, Instant::now() + CATCH_UP_TIMEOUT);
         loop {
             let (mut ours, mut after) = (self.target.groups().await?, self.source.groups().await?);
+            after.retain(|name, _| ours.get(name).is_none_or(|it| !it.is_share_group));
             [&mut ours, &mut after].into_iter().for_each(|it| it.retain(|name, _| !released.contains(name)));
             let (mut count, mut differences) = (0, Vec::new());
             for (name, group) in before {
