@@ -8,7 +8,7 @@
 
 **The cause.** A topic's configs came from whichever of two brokers answered last. Only those from the metadata were compared, and each broker has its own file of defaults.
 
-**The fix.** The defaults come from the brokers of the topic's replicas (`mirror/src/cluster/inherited.rs`). Where those differ, the copy gets the value that keeps most, and the check says so. A silent broker counts with what it last said.
+**The fix.** The defaults come from the brokers of the topic's replicas (`mirror/src/cluster/inherited.rs`). Where those differ, the copy gets the value that keeps most, and the check says so. If all of them are silent, they count with what they last said.
 
 **The tests.** `of_the_values_of_several_brokers_the_one_that_keeps_most_is_taken`, and the case.
 

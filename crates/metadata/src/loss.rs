@@ -6,9 +6,10 @@ use imbl::Vector;
 use serde::{Deserialize, Serialize};
 use shoal_base::{Offset, PartitionId, Retention};
 
-use crate::{Event, Image, Record, Topic};
+use crate::{Event, Image, Purpose, Record, Topic};
 
 const LOSSES_KEPT: usize = 100;
+const LOCAL_MS_OF_A_RESTORE: u64 = 1000;
 /// Ends each alarm about lost decisions. The words are the mark, so that every cluster version can store it: never change them.
 const HOLDS_EXPIRY: &str =
     "; nothing expires or is compacted until this is acknowledged, so check retention first";
@@ -144,8 +145,13 @@ impl Image {
     }
 
     /// What its replicas may drop from their own disks now.
+    ///
+    /// Records age from their arrival, and a restore brings weeks of them within hours. So it keeps none that are in the store.
     pub fn local_retention_of(&self, topic: &Topic) -> Retention {
-        topic.config.local_part_of(self.retention_of(topic))
+        let state = topic.mirror.as_ref().and_then(|_| self.copies.state(topic.uuid));
+        let is_restoring =
+            state.and_then(|it| self.copies.tenure_of(it)).is_some_and(|it| it.purpose == Purpose::Restore);
+        topic.config.local_part_of(self.retention_of(topic), is_restoring.then_some(LOCAL_MS_OF_A_RESTORE))
     }
 
     /// The offsets that a replica of this partition has reported as lost.

@@ -11,13 +11,13 @@ use shoal_client::{BrokerId, Target};
 use tokio::time::timeout;
 
 use super::Cluster;
-use super::topics::{GIVEN_TO_ALL_BROKERS, GIVEN_TO_THE_TOPIC, configs_of};
+use super::topics::{GIVEN_TO_THE_TOPIC, configs_of};
 use crate::catalog::Topic;
 
-/// A silent broker counts with what it last said.
+/// If none of a topic's brokers answers within this, they count with what they last said.
 const ASKING: Duration = Duration::from_secs(2);
 
-/// What one broker gives the topics that have no value of their own. Defaults of the whole cluster are left out.
+/// What one broker gives the topics that have no value of their own.
 pub(super) type Defaults = BTreeMap<String, String>;
 
 impl Cluster {
@@ -41,13 +41,16 @@ impl Cluster {
             join_all(live.map(async |broker| (broker, self.defaults_of(broker, &request).await))).await;
 
         let mut known = self.defaults.write().expect("nobody panics with the lock");
-        known.extend(told.into_iter().filter_map(|(broker, defaults)| Some((broker, defaults?))));
+        let told =
+            BTreeMap::from_iter(told.into_iter().filter_map(|(broker, defaults)| Some((broker, defaults?))));
+        known.extend(told.clone());
         let mut merged = BTreeMap::new();
         for (name, topic) in topics {
             let brokers = &replicas[name.as_str()];
             let inherited: &BTreeMap<_, _> = merged.entry(brokers).or_insert_with(|| {
                 let mut values = BTreeMap::<_, BTreeSet<_>>::new();
-                for (config, value) in brokers.iter().filter_map(|it| known.get(it)).flatten() {
+                let latest = if brokers.iter().any(|it| told.contains_key(it)) { &told } else { &*known };
+                for (config, value) in brokers.iter().filter_map(|it| latest.get(it)).flatten() {
                     values.entry(config).or_default().insert(value.as_str());
                 }
                 values
@@ -73,7 +76,7 @@ impl Cluster {
             timeout(ASKING, self.client.call_once(Target::Broker(broker), request)).await.ok()?.ok()?;
         response.results.iter().all(|it| it.error_code == 0).then_some(())?;
         let configs = response.results.iter().flat_map(|it| &it.configs);
-        let own = configs.filter(|it| !matches!(it.config_source, GIVEN_TO_THE_TOPIC | GIVEN_TO_ALL_BROKERS));
+        let own = configs.filter(|it| it.config_source != GIVEN_TO_THE_TOPIC);
         Some(own.filter_map(|it| Some((it.name.to_string(), it.value.as_ref()?.to_string()))).collect())
     }
 }

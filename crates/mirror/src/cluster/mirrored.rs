@@ -132,14 +132,20 @@ impl Cluster {
     /// Of a source. Kafka has none.
     pub(crate) async fn alarm(&self) -> Result<Alarm> {
         #[derive(Default, Deserialize)]
+        #[serde(default)]
         struct Status {
-            losses: shoal_status::Losses,
+            losses: Losses,
+        }
+        #[derive(Default, Deserialize)]
+        #[serde(default)]
+        struct Losses {
+            alarms: Vec<String>,
         }
         let what = "ask for loss alarms";
         if let Some(alarm) = self.needed(what, self.ask_if_known(&Question::Alarm).await)? {
             return Ok(alarm);
         }
-        // Release 0.5.0 tells only in its status.
+        // Earlier releases tell only in their status, whose other parts differ.
         let status: Status = self.needed(what, self.ask_if_known(&Question::Status).await)?;
         Ok(Alarm::gravest(&status.losses.alarms))
     }

@@ -22,7 +22,7 @@ const TOPIC: i8 = 2;
 const ASKING_FOR_MOVES: Duration = Duration::from_secs(3);
 const DESCRIBE_ATTEMPTS: u32 = 5;
 pub(crate) const GIVEN_TO_THE_TOPIC: i8 = 1;
-pub(super) const GIVEN_TO_ALL_BROKERS: i8 = 3;
+const GIVEN_TO_ALL_BROKERS: i8 = 3;
 pub(crate) const TOPICS_A_REQUEST: usize = 500;
 
 pub(crate) fn configs_of(topic: &str) -> DescribeConfigsResource {

@@ -216,7 +216,7 @@ pub fn run(Args { action, once, scope, copies, format, from, connect }: Args) ->
                 }
                 eprintln!("Share groups are not copied: before their members start, set their configs, and their offsets with `shoal group seek --share`.");
                 if let Some(first) = earlier.first() {
-                    eprintln!("warning: that is not said of {}, which had been promoted before, and got nothing from the source since.", first_and_count(first, earlier.len()));
+                    eprintln!("warning: {} had been promoted before, and got nothing from the source since. This promotion does not cover that.", first_and_count(first, earlier.len()));
                 }
                 if are_apart {
                     eprintln!("warning: mirrors with different --topics or --exclude have copied these topics. Work that spans them may be here in part.");
