@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{BrokerId, Incarnation, Stall};
+use crate::{BrokerId, Incarnation, RoundTrip, Stall};
 
 /// A broker that finds nothing late sends none.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,6 +39,13 @@ pub struct PeerHealth {
     pub are_most_queued: bool,
     /// It has for seconds had no working link to these.
     pub lost: Vec<BrokerId>,
+}
+
+impl PeerHealth {
+    /// Drops what the network alone can explain.
+    pub fn excuse(&mut self, round_trip: RoundTrip) {
+        self.late.retain(|it| it.lag.took > round_trip.longest);
+    }
 }
 
 /// A peer that confirms writes much later than the others do.

@@ -11,6 +11,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use shoal_base::failover::SLOW_NETWORK;
 use shoal_base::{BrokerId, Date, Moment, Now, Sender, mark};
 use shoal_metadata::{Broker, ClockState, Image};
 
@@ -21,7 +22,7 @@ const TOLERANCE_MS: u64 = Date::TOLERANCE_MS;
 /// A clock is reported once it is off by this much, and is right again once it is within the tolerance.
 const WRONG_MS: u64 = 5000;
 /// An answer that took longer says too little about the present.
-const LONGEST_ROUND_TRIP: Duration = ms(1000);
+const LATEST_ANSWER: Duration = SLOW_NETWORK.saturating_add(ms(250));
 const OWN_CLOCKS_PART_MS: u64 = 500;
 const SHORTEST_PAUSE: Duration = ms(2000);
 const FIRST_RETRY: Duration = ms(100);
@@ -110,7 +111,7 @@ impl Clocks {
     }
 
     pub fn handle_answer(&mut self, now: Now, from: BrokerId, asked_at: Moment, unix_ms: i64) {
-        if now.at - asked_at <= LONGEST_ROUND_TRIP && self.panel.iter().any(|member| member.id == from) {
+        if now.at - asked_at <= LATEST_ANSWER && self.panel.iter().any(|member| member.id == from) {
             let lacked_answers = self.lacks_answers();
             self.answers.insert(from, (unix_ms, now, now.at - asked_at));
             if lacked_answers && !self.lacks_answers() {

@@ -7,7 +7,10 @@ use std::net::SocketAddr;
 use std::num::{NonZeroU32, NonZeroUsize};
 use std::time::Duration;
 
-use foca::{AccumulatingRuntime, Foca, Member, NoCustomBroadcast, PeriodicParams, PostcardCodec, Timer};
+use foca::{
+    AccumulatingRuntime, Codec, Foca, Header, Member, Message, NoCustomBroadcast, PeriodicParams,
+    PostcardCodec, Timer,
+};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use serde::{Deserialize, Serialize};
@@ -22,6 +25,8 @@ const LATE: Duration = ms(100);
 /// Each comeback is announced. A peer that knows of a later run as down answers each announcement with another "down",
 /// and nothing but this would end that.
 const COMEBACK_EVERY: Duration = ms(100);
+/// One leaves each second.
+const PINGS_TIMED: usize = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct Identity {
@@ -62,6 +67,8 @@ pub struct Gossip {
     timers: VecDeque<(Moment, Timer<Identity>)>,
     newest_introduced: Ordinal,
     comebacks: TokenBucket<1000>,
+    /// Our last few pings: to whom, their numbers, and when they left.
+    pings: VecDeque<(BrokerId, u8, Moment)>,
 }
 
 // foca's errors are about a peer's bad packet or a probe cut short, and it has recovered when it returns one.
@@ -72,8 +79,8 @@ impl Gossip {
 
     fn named(me: Identity, seed: u64) -> Self {
         let foca = Foca::new(me, config(), SmallRng::seed_from_u64(seed), PostcardCodec);
-        let (timers, newest_introduced, comebacks) = Default::default();
-        Self { foca, work: AccumulatingRuntime::new(), timers, newest_introduced, comebacks }
+        let (timers, newest_introduced, comebacks, pings) = Default::default();
+        Self { foca, work: AccumulatingRuntime::new(), timers, newest_introduced, comebacks, pings }
     }
 
     /// Every broker reads of a registration in the log, so this is not worth a rumour.
@@ -82,6 +89,13 @@ impl Gossip {
         let newcomers = image.brokers().filter(|it| it.ordinal > known && it.id() != me && it.is_live());
         _ = self.foca.apply_many(newcomers.map(Identity::of).map(Member::alive), false, &mut self.work);
         self.newest_introduced = image.brokers().map(|broker| broker.ordinal).fold(known, Ordinal::max);
+    }
+
+    /// How long this has taken, if it answers a ping of ours.
+    pub fn time_answer(&mut self, now: Moment, packet: &[u8]) -> Option<Duration> {
+        let Header { src, message: Message::Ack(number), .. } = header_of(packet)? else { return None };
+        let at = self.pings.iter().position(|&(to, sent, _)| (to, sent) == (src.id, number))?;
+        self.pings.remove(at).map(|(.., sent_at)| now - sent_at)
     }
 
     pub fn handle_packet(&mut self, now: Moment, packet: &[u8]) {
@@ -113,6 +127,10 @@ impl Gossip {
             self.timers.insert(place, (now + after, timer));
         }
         while let Some((to, packet)) = self.work.to_send() {
+            if let Some(Header { message: Message::Ping(number), .. }) = header_of(&packet) {
+                self.pings.push_front((to.id, number, now));
+                self.pings.truncate(PINGS_TIMED);
+            }
             outbox.send(to.address, Body::Swim(packet.into()));
         }
         while self.work.to_notify().is_some() {}
@@ -122,6 +140,10 @@ impl Gossip {
     pub fn deadline(&self) -> Option<Moment> {
         self.timers.front().map(|&(due, _)| due)
     }
+}
+
+fn header_of(packet: &[u8]) -> Option<Header<Identity>> {
+    PostcardCodec.decode_header(packet).ok()
 }
 
 fn config() -> foca::Config {

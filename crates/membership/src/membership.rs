@@ -4,7 +4,9 @@ use std::collections::{BTreeSet, VecDeque};
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use shoal_base::{BrokerId, HealthReport, Moment, Now, PeerHealth, Sender, Stall, earliest, encode};
+use shoal_base::{
+    BrokerId, HealthReport, Moment, Now, PeerHealth, RoundTrip, Sender, Stall, earliest, encode,
+};
 use shoal_metadata::{BrokerState, Image};
 
 use crate::clocks::{Clocks, Comparison};
@@ -13,6 +15,7 @@ use crate::gossip::Gossip;
 use crate::hints::Hints;
 use crate::message::{Body, IDS_PER_MESSAGE, Outbox, PAYLOAD_BYTES};
 use crate::monitor::FailureMonitor;
+use crate::round_trip::Network;
 use crate::timing::ms;
 use crate::{Knock, Message, Output, Presence, Way};
 
@@ -41,6 +44,7 @@ pub struct Membership {
     hints: Hints,
     clocks: Clocks,
     fallback: Fallback,
+    network: Network,
     /// What the next poll sends, and whom it reports lost.
     replies: Vec<(Way, SocketAddr, Body)>,
     lost: Vec<BrokerId>,
@@ -67,6 +71,7 @@ impl Membership {
             hints: Hints::default(),
             clocks: Clocks::new(me, now),
             fallback: Fallback::default(),
+            network: Network::default(),
             replies: Vec::new(),
             lost: Vec::new(),
             reports: VecDeque::new(),
@@ -128,7 +133,10 @@ impl Membership {
         let mine = self.me.incarnation;
         match (message.body, &mut self.monitor) {
             (Body::Swim(packet), _) => {
-                self.gossip.iter_mut().for_each(|it| it.handle_packet(now.at, &packet))
+                let Some(gossip) = &mut self.gossip else { return };
+                gossip.handle_packet(now.at, &packet);
+                let took = gossip.time_answer(now.at, &packet);
+                took.into_iter().for_each(|took| self.time_by_the_way(now.at, from.id, took));
             }
             (Body::Ping(_, (run, count)), _) if run == mine && count > self.pongs => self.is_reverted = true,
             (Body::Ping(echo, _), monitor) if self.replies.len() < MOST_REPLIES => {
@@ -145,7 +153,10 @@ impl Membership {
                     self.replies.push((Way::Tcp, from.address, Body::UdpIsBlocked));
                 }
                 monitor.note_count(from, count);
-                monitor.handle_pong(now.at, from, echo.at, stall);
+                if monitor.handle_pong(now.at, from, echo.at, stall) {
+                    self.network.sample(now.at, from.id, now.at - echo.at);
+                    self.network.sample_spike(now.at, from.id, now.at - echo.at);
+                }
                 if let Some(report) = report {
                     monitor.handle_report(now.at, from, echo.at, report);
                 }
@@ -167,6 +178,7 @@ impl Membership {
             }
             (Body::Date { echo, unix_ms }, _) if echo.incarnation == mine => {
                 self.clocks.handle_answer(now, from.id, echo.at, unix_ms);
+                self.time_by_the_way(now.at, from.id, now.at - echo.at);
             }
             (Body::DateBeforeSetback { echo, unix_ms, lasts_ms }, _) if echo.incarnation == mine => {
                 self.clocks.handle_setback(now.at, echo.at, unix_ms, lasts_ms);
@@ -175,6 +187,27 @@ impl Membership {
             // Meant for an earlier run of ours, or for a role that we do not have.
             _ => {}
         }
+    }
+
+    /// Only a monitor can tell a spike from a peer's stall. The others time what they ask anyway.
+    fn time_by_the_way(&mut self, now: Moment, peer: BrokerId, took: Duration) {
+        if self.monitor.is_none() {
+            self.network.sample(now, peer, took);
+        }
+    }
+
+    pub fn round_trip(&self) -> RoundTrip {
+        self.network.round_trip()
+    }
+
+    /// The same, or more if some voters are far away.
+    pub fn round_trip_of_votes(&self) -> RoundTrip {
+        self.monitor.as_ref().map_or_else(|| self.round_trip(), FailureMonitor::round_trip_of_votes)
+    }
+
+    /// At a voter: has this broker just answered a ping?
+    pub fn has_heard(&self, now: Moment, id: BrokerId) -> bool {
+        self.monitor.as_ref().is_some_and(|monitor| monitor.has_heard(now, id))
     }
 
     pub fn handle_knock(&mut self, now: Now, address: SocketAddr, knock: Knock) {
@@ -317,6 +350,7 @@ impl Membership {
             }
         }
         if let Some(monitor) = &mut self.monitor {
+            monitor.network = self.network.round_trip();
             monitor.poll(now.at, outbox);
         }
         self.clocks.poll(now.at, outbox);

@@ -9,7 +9,7 @@ use std::time::Duration;
 use shoal_base::{BrokerId, Moment};
 
 use crate::message::RackGrade;
-use crate::round_trip::RoundTrip;
+use crate::round_trip::Smoothed;
 use crate::timing::{BEAT, KNOCKS_TO_BE_SURE, is_due, ms};
 use crate::watch::Watch;
 
@@ -19,7 +19,7 @@ pub struct Rack {
     pub members: Vec<BrokerId>,
     /// Whether silence could be read as a loss of power: it is not ours, and has several machines.
     pub can_go_dark: bool,
-    pub round_trip: RoundTrip,
+    pub round_trip: Smoothed,
     turn: usize,
     sentinel_asked: Option<Moment>,
     /// The first question since any of its brokers last answered, and the number of sentinels asked since.
@@ -65,10 +65,11 @@ impl Rack {
         &self,
         now: Moment,
         wait: Duration,
+        longest_trip: Duration,
         watches: &BTreeMap<BrokerId, Watch>,
     ) -> Option<RackGrade> {
         let (since, _) = self.unanswered.filter(|_| self.can_go_dark && self.is_quiet(now))?;
-        let wait = wait + self.round_trip.bound();
+        let wait = wait + self.round_trip.bound().max(longest_trip);
         let (mut shortest, mut knocks) = (Duration::MAX, 0u32);
         for member in &self.members {
             let (ignored_for, count) = watches[member].ignored_knocks(now);

@@ -35,6 +35,8 @@ pub struct Watch {
     /// When we sent the latest of the pings that it has answered.
     pub answered_up_to: Moment,
     pinged: Option<Moment>,
+    /// When it last answered after its kernel had. Earlier pings have waited for its process.
+    woke: Moment,
     answer: Option<Answer>,
     doubt: Option<Suspicion>,
     /// When other monitors began to doubt it, and when they last said so.
@@ -104,6 +106,7 @@ impl Watch {
             search: None,
             answered_up_to: Moment::START,
             pinged: None,
+            woke: Moment::START,
             answer: None,
             doubt: None,
             rumour: None,
@@ -155,11 +158,14 @@ impl Watch {
         from: Incarnation,
         pinged: Moment,
         stall: Option<Stall>,
+        longest_trip: Duration,
     ) -> bool {
         self.answered_up_to = self.answered_up_to.max(pinged);
         let doubt = self.doubt.take_if(|doubt| doubt.hinted.is_none() || pinged >= doubt.opened);
-        let was_stalled = doubt.as_ref().is_some_and(|doubt| doubt.accepted > 0);
-        let lapsed = doubt.is_some_and(|doubt| now - doubt.since > STALL_OF_NOTE);
+        if doubt.as_ref().is_some_and(|doubt| doubt.accepted > 0) {
+            self.woke = now;
+        }
+        let lapsed = doubt.is_some_and(|doubt| now - doubt.since > STALL_OF_NOTE + longest_trip);
         let before = self.answer;
         let is_replaced = from != self.broker.incarnation;
         // A fenced broker returns once it answers its clients. If other work is still late, it is demoted next.
@@ -173,7 +179,7 @@ impl Watch {
             well_since: before.filter(|_| stayed_well).map_or(now, |it| it.well_since),
         });
         // A stalled process answers all its queued pings at once.
-        !was_stalled && is_due(before.map(|it| it.at), BEAT / 2, now)
+        pinged >= self.woke && is_due(before.map(|it| it.at), BEAT / 2, now)
     }
 
     pub fn handle_knock(&mut self, knock: Knock) {
@@ -336,7 +342,8 @@ impl Watch {
         }
     }
 
-    pub fn has_been_well(&self, now: Moment, time: Duration) -> bool {
-        self.silence(now) < STALL_OF_NOTE && self.answer.is_some_and(|it| it.at - it.well_since >= time)
+    pub fn has_been_well(&self, now: Moment, time: Duration, longest_trip: Duration) -> bool {
+        self.silence(now) < STALL_OF_NOTE + longest_trip
+            && self.answer.is_some_and(|it| it.at - it.well_since >= time)
     }
 }

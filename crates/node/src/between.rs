@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use shoal_api::Troubles;
-use shoal_base::{BrokerId, Date, PeerHealth, Sender};
+use shoal_base::{BrokerId, Date, PeerHealth, RoundTrip, Sender};
 use shoal_metadata::{
     Absence, Admin, Delta, FencingToken, Image, Issued, LogDisk, QuorumStatus, Reply, Request, UsageReport,
 };
@@ -24,6 +24,8 @@ pub enum ToData {
     },
     /// Comes before the first image, and at least with every health check.
     Date(Date),
+    /// Whenever it has changed.
+    RoundTrip(RoundTrip),
     /// Asks whether the data thread and its disk still work, and tells it what the control thread knows.
     HealthCheck(Troubles),
     /// From another broker's data plane.

@@ -90,7 +90,7 @@ pub enum DataOutput {
     Listen,
     /// The broker is registered: start listening for clients.
     Serve,
-    /// To be answered by `LinkUp` or, within about a second, `DialFailed`.
+    /// To be answered by `LinkUp` or `DialFailed`. It joins a dial of the same address that is under way.
     Dial(SocketAddr),
     /// For old data, which goes one way. It is used as a link is, and must be hung up even once it is down.
     DialBulk(SocketAddr),
@@ -245,6 +245,9 @@ impl DataPlane {
                 let (now, all) = replicas.all_mut(now);
                 all.into_iter().for_each(|it| it.handle_controller(now, status.controller));
                 api.handle_quorum(status);
+            }
+            DataInput::Control(ToData::RoundTrip(round_trip)) => {
+                replicas.all_mut(now).1.into_iter().for_each(|it| it.handle_round_trip(round_trip))
             }
             DataInput::Control(ToData::AdminReply(token, reply)) => api.handle_admin_reply(token, reply),
             DataInput::Control(ToData::ReadIndex { number, index, issued }) => {

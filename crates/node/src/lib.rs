@@ -12,6 +12,7 @@ mod between;
 pub mod clients;
 mod control;
 mod data;
+pub mod peers;
 mod scheduler;
 pub mod turn;
 

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use shoal_base::{BrokerId, ClusterId, Moment, Now, Sender};
+use shoal_base::{BrokerId, ClusterId, Moment, Now, RoundTrip, Sender};
 use shoal_disk::Disk;
 use shoal_metadata::{Absence, Delta, Image, QuorumStatus, Record, VoterStatus};
 
@@ -332,6 +332,15 @@ impl Quorum {
     pub fn handle_newer_index(&mut self, now: Now, index: u64, at: Sender) {
         if let Some(member) = self.input() {
             member.handle_newer_index(now.at, index, at);
+        }
+    }
+
+    /// To be called before each poll, with the voters that answer pings.
+    pub fn set_network(&mut self, round_trip: RoundTrip, pinged: impl Iterator<Item = BrokerId>) {
+        if let Stage::Storing(member) | Stage::Member(member) = &mut self.stage {
+            member.consensus.set_round_trip(round_trip);
+            member.consensus.pinged.clear();
+            member.consensus.pinged.extend(pinged);
         }
     }
 

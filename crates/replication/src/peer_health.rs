@@ -23,7 +23,7 @@ use crate::message::Message;
 use crate::notice::Output;
 use crate::role::{Role, Roles};
 use crate::switchboard::post::Order;
-use crate::timeouts::{REVIEW, SLOW, Stopwatch, UNREACHABLE};
+use crate::timeouts::{REVIEW, SLOW, Stopwatch};
 
 /// A peer is to blame for a late answer that took this many times the longest recent wait for the median peer. A host
 /// that is merely busier than the rest takes two to five times as long, and doing without it gains writers nothing.
@@ -160,7 +160,7 @@ impl Comparison {
             .broker
             .links
             .peers()
-            .filter(|peer| peer.link.is_none() && peer.silence(&cx.clock) > UNREACHABLE);
+            .filter(|peer| peer.link.is_none() && peer.silence(&cx.clock) > cx.clock.unreachable());
         let unlinked = Vec::from_iter(unlinked.map(|peer| peer.who.id));
         if !unlinked.is_empty() {
             for role in roles.values_mut() {
@@ -170,7 +170,7 @@ impl Comparison {
             }
         }
         // What cost the cluster its controller may have silenced every link.
-        let is_settled = now.at - cx.broker.controller_since > UNREACHABLE;
+        let is_settled = now.at - cx.broker.controller_since > cx.clock.unreachable();
         cx.broker
             .links
             .peers()

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use shoal_base::Moment;
 pub use shoal_base::failover::{
     LOST_FOR_GOOD, OUT_OF_TOUCH, READ_BARRIER_TIMEOUT, SLOW, UNREACHABLE, WRITE_TIMEOUT,
 };
+use shoal_base::{Moment, RoundTrip};
 
 /// Between looks at whatever is outstanding.
 pub const REVIEW: Duration = Duration::from_millis(25);
@@ -27,6 +27,8 @@ pub const ASK_AGAIN_AT_LEISURE: Duration = Duration::from_secs(2);
 pub struct Stopwatch {
     now: Moment,
     awake_since: Moment,
+    /// What of any peer's lateness is the network's.
+    pub round_trip: RoundTrip,
 }
 
 impl Stopwatch {
@@ -40,6 +42,11 @@ impl Stopwatch {
             self.awake_since = now;
         }
         self.now = now;
+    }
+
+    /// For how long a peer may lack a working link. That includes the time to set one up.
+    pub fn unreachable(&self) -> Duration {
+        UNREACHABLE + self.round_trip.with_connecting()
     }
 
     pub fn since(&self, then: Moment) -> Duration {

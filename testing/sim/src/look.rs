@@ -84,6 +84,12 @@ impl Sim {
         Belief { cluster: control.cluster(), image, quorum, is_trusted: control.is_trusted() }
     }
 
+    /// What the status says that this broker waits for.
+    pub fn waiting_at(&self, broker: BrokerId) -> Option<String> {
+        let world = self.world();
+        world.process(broker)?.control.sample(world.machine(broker).clock.read(world.now).at).waiting
+    }
+
     /// Why `/readyz` would fail at this broker.
     pub fn unready(&self, broker: BrokerId) -> Option<String> {
         let world = self.world();

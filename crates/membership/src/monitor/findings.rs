@@ -57,7 +57,9 @@ impl FailureMonitor {
         let wait = settings.rack_silence;
         let racks = self.racks.values().filter(|_| settings.rack_shortcut);
         let racks = racks.filter(|rack| rack.members.iter().any(|id| may_judge(&&self.watches[id])));
-        let racks = racks.filter_map(|rack| Some((rack.members[0], rack.grade(now, wait, &self.watches)?)));
+        let racks = racks.filter_map(|rack| {
+            Some((rack.members[0], rack.grade(now, wait, self.network.longest, &self.watches)?))
+        });
 
         let report = Report::new(now, brokers.collect(), racks.collect());
         let condemned = |report: &Report, ordinal| report.grade(ordinal).is_some_and(Grade::condemns);
@@ -105,7 +107,7 @@ impl FailureMonitor {
                 let stalled = if Some(id) == self.last_controller { LONG_WAIT } else { VOTER_STALLED };
                 watch.is_refused()
                     || watch.silence(now) >= wait && ignored_for >= wait / 2 && knocks >= 2
-                    || watch.silence(now) >= stalled
+                    || watch.silence(now) >= stalled + self.network.longest
                     || is_hindered && !self.is_stalled
             })
         };

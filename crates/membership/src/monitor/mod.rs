@@ -14,7 +14,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use shoal_base::{BrokerId, Moment, Sender, Stall};
+use shoal_base::{BrokerId, Moment, RoundTrip, Sender, Stall};
 use shoal_metadata::{BrokerState, Image};
 
 use crate::machines::Machines;
@@ -63,6 +63,7 @@ pub struct FailureMonitor {
     horizon: Moment,
     /// Whether this broker's own work is late.
     pub is_stalled: bool,
+    pub network: RoundTrip,
 }
 
 impl FailureMonitor {
@@ -90,6 +91,7 @@ impl FailureMonitor {
             sighted_for: Duration::ZERO,
             horizon: now,
             is_stalled: false,
+            network: RoundTrip::default(),
         }
     }
 
@@ -154,12 +156,13 @@ impl FailureMonitor {
         }
     }
 
-    pub fn handle_pong(&mut self, now: Moment, from: Sender, pinged: Moment, stall: Option<Stall>) {
-        let Some(watch) = self.watches.get_mut(&from.id) else { return };
+    /// Returns whether the pong measures the network's round trip.
+    pub fn handle_pong(&mut self, now: Moment, from: Sender, pinged: Moment, stall: Option<Stall>) -> bool {
+        let Some(watch) = self.watches.get_mut(&from.id) else { return false };
         if watch.is_knocked_at() {
             self.next_review = now;
         }
-        let is_prompt = watch.handle_pong(now, from.incarnation, pinged, stall);
+        let is_prompt = watch.handle_pong(now, from.incarnation, pinged, stall, self.network.longest);
         let were_we_awake = pinged >= self.woke && now - self.reviewed <= BEAT * 2;
         if let Some(rack) = self.racks.get_mut(rack_of(&self.image, from.id)) {
             rack.close_question();
@@ -167,10 +170,11 @@ impl FailureMonitor {
                 rack.round_trip.sample(now - pinged);
             }
         }
+        is_prompt && were_we_awake
     }
 
     pub fn handle_report(&mut self, now: Moment, from: Sender, pinged: Moment, report: Report) {
-        let fresh_until = pinged.min(now) + FRESH + self.round_trip(from.id) * 2;
+        let fresh_until = pinged.min(now) + self.fresh_for(from.id);
         if now - pinged >= LATE_WORD_LASTS || !self.voters.contains(&from.id) {
             return;
         }
@@ -200,7 +204,18 @@ impl FailureMonitor {
     }
 
     pub fn has_seen_well(&self, now: Moment, id: BrokerId, time: Duration) -> bool {
-        self.watches.get(&id).is_some_and(|watch| watch.has_been_well(now, time))
+        self.watches.get(&id).is_some_and(|watch| watch.has_been_well(now, time, self.network.longest))
+    }
+
+    pub fn has_heard(&self, now: Moment, id: BrokerId) -> bool {
+        self.watches.get(&id).and_then(Watch::answered).is_some_and(|at| now - at < self.fresh_for(id))
+    }
+
+    /// An election may need the votes of the furthest rack.
+    pub fn round_trip_of_votes(&self) -> RoundTrip {
+        let racks = self.voters.iter().filter_map(|&id| self.racks.get(rack_of(&self.image, id)));
+        let furthest = racks.map(|rack| rack.round_trip.mean).max().unwrap_or_default();
+        self.network.max(RoundTrip::steady(furthest))
     }
 
     pub fn poll(&mut self, now: Moment, outbox: &mut Outbox) {
@@ -266,11 +281,7 @@ impl FailureMonitor {
     }
 
     fn is_in_touch(&self, now: Moment) -> bool {
-        let is_heard = |&&id: &&BrokerId| {
-            let answered = self.watches.get(&id).and_then(Watch::answered);
-            answered.is_some_and(|at| now - at < FRESH + self.round_trip(id) * 2)
-        };
-        1 + self.voters.iter().filter(is_heard).count() >= self.majority()
+        1 + self.voters.iter().filter(|&&id| self.has_heard(now, id)).count() >= self.majority()
     }
 
     fn ask_sentinels(&mut self, now: Moment) {
@@ -286,7 +297,7 @@ impl FailureMonitor {
         let in_doubt = self.watches.values().filter(|watch| watch.is_knocked_at()).count();
         let least_gap = (BEAT * (in_doubt / 8) as u32).min(ms(250));
         let reading = Reading { incarnation: self.me.incarnation, at: now };
-        let patience = self.longest_round_trip().max(BEAT);
+        let patience = self.bound_of_furthest_rack().max(BEAT);
         for watch in self.watches.values_mut() {
             // The voters are few, and the election waits for news of them.
             let pace = Pace { patience, least_gap: if watch.is_voter { Duration::ZERO } else { least_gap } };
@@ -304,12 +315,25 @@ impl FailureMonitor {
         self.voters.len() / 2 + 1
     }
 
+    fn fresh_for(&self, id: BrokerId) -> Duration {
+        FRESH + (self.bound_of_rack(id) * 2).max(self.network.longest)
+    }
+
+    /// How much of this broker's silence the network can explain.
     fn round_trip(&self, id: BrokerId) -> Duration {
-        let rack = self.racks.get(rack_of(&self.image, id));
-        rack.map_or_else(|| self.longest_round_trip(), |rack| rack.round_trip.bound())
+        self.bound_of_rack(id).max(self.network.longest)
     }
 
     fn longest_round_trip(&self) -> Duration {
+        self.bound_of_furthest_rack().max(self.network.longest)
+    }
+
+    fn bound_of_rack(&self, id: BrokerId) -> Duration {
+        let rack = self.racks.get(rack_of(&self.image, id));
+        rack.map_or_else(|| self.bound_of_furthest_rack(), |rack| rack.round_trip.bound())
+    }
+
+    fn bound_of_furthest_rack(&self) -> Duration {
         self.racks.values().map(|rack| rack.round_trip.bound()).max().unwrap_or_default()
     }
 }

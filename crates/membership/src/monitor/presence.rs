@@ -31,7 +31,9 @@ impl FailureMonitor {
         let Some(watch) = self.watches.get_mut(&id) else { return Presence::Gone };
         let search = watch.search.take().filter(|search| now - search.last < 2 * LATELY);
         let is_well = |(.., report): (_, _, &Report)| report.grade(watch.ordinal) == Some(Grade::Well);
-        if watch.has_run_answered(now, LATELY) || self.testimony.fresh(now).any(is_well) {
+        if watch.has_run_answered(now, LATELY + self.network.longest)
+            || self.testimony.fresh(now).any(is_well)
+        {
             return Presence::Heard;
         }
         let began = search.map_or(now, |search| search.began);

@@ -10,7 +10,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use shoal_base::Moment;
+use shoal_base::{Moment, RoundTrip};
 
 /// Less than the time after which any request is repeated, so that the first repeat takes the detour.
 const DIRECT_ROUTE_TIMEOUT: Duration = Duration::from_millis(150);
@@ -23,8 +23,8 @@ pub struct Detour {
 
 impl Detour {
     /// Notes that a request goes to the controller, and says whether to send it through the voters too.
-    pub fn is_needed(&mut self, now: Moment) -> bool {
-        now - *self.unheard_since.get_or_insert(now) > DIRECT_ROUTE_TIMEOUT
+    pub fn is_needed(&mut self, now: Moment, round_trip: RoundTrip) -> bool {
+        now - *self.unheard_since.get_or_insert(now) > DIRECT_ROUTE_TIMEOUT + round_trip.usual
     }
 
     /// The voter through which the next routine request goes.

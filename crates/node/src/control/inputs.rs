@@ -119,7 +119,7 @@ impl ControlPlane {
                     self.outputs.push(ControlOutput::Exit(Err(reason)));
                 }
             }
-            ControlInput::Terminate => self.lifecycle.terminate(now.at),
+            ControlInput::Terminate => self.lifecycle.terminate(now.at, self.round_trip),
         }
     }
 
@@ -204,14 +204,15 @@ impl ControlPlane {
         }
     }
 
-    pub(super) fn take_request(&mut self, now: Now, from: Sender, via: Sender, request: Request) {
+    pub(super) fn take_request(&mut self, now: Now, from: Sender, via: Sender, mut request: Request) {
         if self.awaits_raise() && self.quorum.leading().is_some() {
             self.stirred = true;
             return self.versions.self_raise.handle_request(from.id, &request);
         }
         if let (Request::ReportHealth(report), Some(active_controller)) =
-            (&request, &mut self.active_controller)
+            (&mut request, &mut self.active_controller)
         {
+            report.peers.excuse(self.membership.round_trip());
             return active_controller.controller.handle_health(
                 now,
                 self.quorum.image(),

@@ -4,7 +4,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use shoal_base::{BrokerId, Incarnation, Moment, Versions, earliest};
+use shoal_base::{BrokerId, Incarnation, Moment, RoundTrip, Versions, earliest};
 use shoal_metadata::{BrokerState, Claim, Copied, Image, Listeners, LogDisk, Registration, Request};
 
 use super::addresses::OwnAddress;
@@ -124,8 +124,9 @@ impl Lifecycle {
         self.twin = Some(Twin { address, first_heard, last_heard: now });
     }
 
-    pub fn terminate(&mut self, now: Moment) {
-        self.exit_at.get_or_insert(if self.registered { now + HAND_OVER_LIMIT } else { now });
+    pub fn terminate(&mut self, now: Moment, round_trip: RoundTrip) {
+        let limit = HAND_OVER_LIMIT + round_trip.with_connecting();
+        self.exit_at.get_or_insert(if self.registered { now + limit } else { now });
     }
 
     pub fn poll(&mut self, now: Moment, world: &Circumstances) -> Option<Step> {

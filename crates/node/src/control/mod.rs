@@ -23,7 +23,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use shoal_api::Troubles;
-use shoal_base::{BrokerId, ClusterId, Moment, Now, PeerHealth, Sender, Stall, Work, earliest};
+use shoal_base::{
+    BrokerId, ClusterId, Moment, Now, PeerHealth, RoundTrip, Sender, Stall, Work, earliest, mark,
+};
 use shoal_controller::obstacle_to_raise;
 use shoal_disk::Disk;
 use shoal_membership::{self as membership, Membership, Way};
@@ -105,6 +107,8 @@ pub struct ControlPlane {
     /// What membership and the data plane were last told.
     roster: (Vec<BrokerId>, Option<BrokerId>),
     status: QuorumStatus,
+    /// As of the last health check.
+    round_trip: RoundTrip,
     complain_at: Option<Moment>,
     next_word_of_copies: Moment,
     polled_at: Moment,
@@ -150,6 +154,7 @@ impl ControlPlane {
             serving: false,
             roster: (Vec::new(), None),
             status: QuorumStatus::default(),
+            round_trip: RoundTrip::default(),
             complain_at: None,
             next_word_of_copies: now.at,
             polled_at: now.at,
@@ -174,6 +179,11 @@ impl ControlPlane {
 
     pub fn status(&self) -> &QuorumStatus {
         &self.status
+    }
+
+    /// For the driver's own waits for peers.
+    pub fn round_trip(&self) -> RoundTrip {
+        self.round_trip
     }
 
     /// Costs no more than a few clones, whatever the cluster's size.
@@ -230,6 +240,7 @@ impl ControlPlane {
         if is_health_check_due || self.membership.has_news_of_clocks() {
             self.compare_clocks(now);
         }
+        self.spread_round_trip(now.at, is_health_check_due);
         if is_health_check_due {
             self.begin_health_check(now.at);
             self.report_refusals(now);
@@ -289,6 +300,17 @@ impl ControlPlane {
             self.revocations.deadline(),
             Some(self.vitals.deadline(self.polled_at)),
         ])
+    }
+
+    fn spread_round_trip(&mut self, now: Moment, is_health_check_due: bool) {
+        let pinged = self.roster.0.iter().copied().filter(|&id| self.membership.has_heard(now, id));
+        self.quorum.set_network(self.membership.round_trip_of_votes(), pinged);
+        let round_trip = self.membership.round_trip();
+        if is_health_check_due && std::mem::replace(&mut self.round_trip, round_trip) != round_trip {
+            mark!("node: a slow network stretches the waits for peers", if !round_trip.longest.is_zero());
+            self.vitals.round_trip = round_trip;
+            self.outputs.push(ControlOutput::Data(ToData::RoundTrip(round_trip)));
+        }
     }
 
     /// A controller that spends long on a large decision must not take that for a stall of its data thread, and resign.
@@ -567,7 +589,9 @@ impl ControlPlane {
     fn ask(&mut self, now: Now, request: Request) {
         let controller = self.quorum.controller();
         // A broker that hears of no controller may be the only one that does not, and the voters may still hear it.
-        if controller.is_none_or(|controller| controller != self.me && self.detour.is_needed(now.at)) {
+        if controller
+            .is_none_or(|controller| controller != self.me && self.detour.is_needed(now.at, self.round_trip))
+        {
             let is_other = |&id: &_| Some(id) != controller.map(|it| it.id) && id != self.me.id;
             let others = self.quorum.voters().into_iter().filter(is_other);
             let addresses = others.filter_map(|id| Some(self.image().broker(id)?.registration.peer_address));

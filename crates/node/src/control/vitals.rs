@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use shoal_base::{HealthReport, JobTimer, Moment, PeerHealth, Stall, Work};
+use shoal_base::{HealthReport, JobTimer, Moment, PeerHealth, RoundTrip, Stall, Work};
 use shoal_metadata::BrokerState;
 use shoal_status::Load;
 use shoal_storage::Health;
@@ -32,6 +32,7 @@ pub struct Vitals {
     pub has_started: bool,
     pub disk_full: bool,
     pub load: Load,
+    pub round_trip: RoundTrip,
     /// When it was last on record as slower than its peers, if it has served ever since.
     pub lagged_at: Option<Moment>,
 }
@@ -56,6 +57,7 @@ impl Default for Vitals {
             has_started: false,
             disk_full: false,
             load: Load::default(),
+            round_trip: RoundTrip::default(),
             lagged_at: None,
         }
     }
@@ -147,7 +149,8 @@ impl Vitals {
     }
 
     pub fn metadata_stall(&self, now: Moment) -> Option<Stall> {
-        Stall::of_job(Work::Metadata, now - self.missing_metadata.as_ref()?.since)
+        let lacked_for = now - self.missing_metadata.as_ref()?.since;
+        Stall::of_job(Work::Metadata, lacked_for.saturating_sub(self.round_trip.with_connecting()))
     }
 
     /// For how long a health check has gone unanswered. Recovering the logs may take any time, and does not count.

@@ -8,12 +8,12 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use shoal_base::failover::CONTROLLER_SILENCE;
 use shoal_base::{BrokerId, Moment, earliest};
 use shoal_metadata::Absence;
 
 use super::Consensus;
 use super::counting::{Electorate, Vote, majority_of};
-use super::election::SILENCE;
 use crate::listed;
 use crate::message::Rpc;
 use crate::state::Anchors;
@@ -52,6 +52,10 @@ pub fn advise_going_on(missing: &[BrokerId]) -> String {
 }
 
 impl Consensus {
+    fn silence_of_the_absent(&self) -> Duration {
+        CONTROLLER_SILENCE + self.round_trip().longest
+    }
+
     /// Whether another voter has said that it cannot write.
     pub(super) fn is_stuck(&self, id: BrokerId) -> bool {
         self.peers.get(&id).is_some_and(|peer| peer.stuck_since.is_some())
@@ -63,7 +67,7 @@ impl Consensus {
     }
 
     fn is_present(&self, now: Moment, id: BrokerId) -> bool {
-        self.last_present(id).is_some_and(|at| now - at < SILENCE)
+        self.last_present(id).is_some_and(|at| now - at < self.silence_of_the_absent())
     }
 
     /// To be called when the voter has said whom it misses. Whoever takes another for deaf does not miss a third, so no
@@ -81,7 +85,7 @@ impl Consensus {
     fn misses(&self, now: Moment, who: BrokerId, whom: BrokerId) -> bool {
         match self.peers.get(&who) {
             Some(peer) => peer.missed.iter().any(|(it, _)| it.of == whom),
-            None => self.silent_since(whom).is_some_and(|since| now - since >= SILENCE),
+            None => self.silent_since(whom).is_some_and(|since| now - since >= self.silence_of_the_absent()),
         }
     }
 
@@ -93,7 +97,8 @@ impl Consensus {
         }
         let is_heard = |it: &BrokerId| {
             *it == self.me.id
-                || !self.is_stuck(*it) && self.peers.get(it).is_some_and(|it| now - it.heard < SILENCE)
+                || !self.is_stuck(*it)
+                    && self.peers.get(it).is_some_and(|it| now - it.heard < self.silence_of_the_absent())
         };
         let heard = Vec::from_iter(self.voters.iter().copied().filter(is_heard));
         let is_in_touch = |one, all: &[BrokerId]| {
@@ -126,7 +131,7 @@ impl Consensus {
     /// The absences that this run sees, and whether it excuses each.
     pub(super) fn missed(&self, now: Moment) -> Vec<(Absence, bool)> {
         let absence = |&of: &BrokerId| {
-            let since = self.silent_since(of).filter(|since| now - *since >= SILENCE)?;
+            let since = self.silent_since(of).filter(|since| now - *since >= self.silence_of_the_absent())?;
             Some((Absence { of, seen_by: self.me, since }, self.excuses(of)))
         };
         self.voters.iter().filter_map(absence).collect()
@@ -192,6 +197,24 @@ impl Consensus {
         if is_whole && !elects(&[]) && elects(&missing) { seen } else { Vec::new() }
     }
 
+    /// Nobody should be told to give up voters that are up, or whose connections may still be on their way.
+    fn awaited_connections(&self, now: Moment, missing: &[BrokerId]) -> Option<String> {
+        let is_unheard = |id: &BrokerId| {
+            self.peers.get(id).is_none_or(|it| now - it.heard >= self.silence_of_the_absent())
+        };
+        let up =
+            Vec::from_iter(missing.iter().copied().filter(|id| is_unheard(id) && self.pinged.contains(id)));
+        if !up.is_empty() {
+            return Some(format!(
+                "connections from voters {}, which are up and answer pings; if this lasts, let TCP through between the peer ports",
+                listed(up)
+            ));
+        }
+        let sought_for = self.absences.seeking_since.map_or(Duration::ZERO, |since| now - since);
+        (sought_for < self.round_trip().with_connecting())
+            .then(|| format!("voters {} to answer over a slow network", listed(missing)))
+    }
+
     /// Why this voter sees no election succeed. `None` if enough voters answer.
     pub fn obstacle(&self, now: Moment) -> Option<String> {
         let ((votes, missing), gone) = (self.attendance(now), self.gone());
@@ -208,6 +231,9 @@ impl Consensus {
                  running broker holds",
                 those(|it| it.is_emptied),
             ));
+        }
+        if let Some(awaited) = self.awaited_connections(now, &missing) {
+            return Some(awaited);
         }
         let can_go_on = self.can_elect(&missing, &votes);
         let why = if votes.len() < majority_of(self.voters.len()) {

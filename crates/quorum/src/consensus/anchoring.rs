@@ -12,8 +12,8 @@ use std::time::Duration;
 use shoal_base::{BrokerId, Moment, Sender, mark};
 use shoal_metadata::BrokerState;
 
+use super::Consensus;
 use super::counting::majority_of;
-use super::{Consensus, LATELY};
 use crate::listed;
 use crate::state::{Anchors, Change, State};
 
@@ -95,7 +95,7 @@ impl Consensus {
             (Anchors::Sufficient(ids), None) => Anchors::Required(ids.clone()),
             (Anchors::Required(_), None) => Anchors::None,
         };
-        if !self.is_followed_under(&next, now, &self.voters, LATELY) {
+        if !self.is_followed_under(&next, now, &self.voters, self.lately()) {
             return;
         }
         match &next {
@@ -142,7 +142,7 @@ impl Consensus {
 
     /// The voters that are live on record, and that we have not listened for in vain.
     fn present(&self, now: Moment, state: &State) -> Vec<BrokerId> {
-        let has_listened = self.leadership.as_ref().is_some_and(|it| it.has_listened(now, LATELY));
+        let has_listened = self.leadership.as_ref().is_some_and(|it| it.has_listened(now, self.lately()));
         let is_present =
             |id: &BrokerId| state.image.is_live(*id) && (!has_listened || self.answers(now, *id));
         self.voters.iter().copied().filter(is_present).collect()

@@ -9,6 +9,8 @@
 //!
 //! A leader that has just succeeded another may be silent for longer. It has the most to do, and if that work
 //! cost it the office, each successor would begin the same work and lose the office in turn.
+//!
+//! On a slow network each wait grows by the round trips that it is for, so no ballot is given up while its votes are on their way.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -18,8 +20,8 @@ use std::time::Duration;
 use raft::StateRole;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
-use shoal_base::failover::LONG_WAIT;
-use shoal_base::{BrokerId, Incarnation, Moment, Sender, mark};
+use shoal_base::failover::{CONTROLLER_SILENCE, LONG_WAIT};
+use shoal_base::{BrokerId, Incarnation, Moment, RoundTrip, Sender, mark};
 
 use super::Consensus;
 use super::counting::Vote;
@@ -28,9 +30,7 @@ use crate::log::Position;
 use crate::message::Rpc;
 use crate::state::State;
 
-/// Of a leader, before the first in rank stands.
-pub const SILENCE: Duration = Duration::from_millis(1000);
-/// The same for a successor, while it settles in. A broker that is silent for longer is fenced anyway.
+/// In place of [`CONTROLLER_SILENCE`] for a successor, while it settles in. A broker that is silent for longer is fenced anyway.
 const SILENCE_OF_A_SUCCESSOR: Duration = LONG_WAIT;
 const SETTLING_IN: Duration = Duration::from_secs(10);
 /// Of a leader that has settled in, if writers wait for its broker too. Only a controller can let them do without that.
@@ -63,6 +63,7 @@ const VOTES_LAST: Duration = Duration::from_secs(10);
 const MOST_TERMS_SKIPPED: u64 = 1000;
 
 pub struct Election {
+    pub round_trip: RoundTrip,
     term_began: Moment,
     /// Of this term.
     leader: Option<Sender>,
@@ -111,6 +112,7 @@ pub struct Trial {
 impl Election {
     pub fn new(seed: u64, now: Moment) -> Self {
         Self {
+            round_trip: RoundTrip::default(),
             term_began: now,
             leader: None,
             loyal_until: now,
@@ -161,24 +163,24 @@ impl Election {
 
     /// A new voter gives the leader a moment to reach it.
     pub fn await_leader(&mut self, now: Moment) {
-        self.stand_at = now + self.jittered(CALM_RETRY);
+        self.stand_at = now + self.jittered(CALM_RETRY) + self.round_trip.with_connecting();
     }
 
     /// Only once for each silence, or a voter whose every turn is late would never stand.
     pub fn excuse_silence(&mut self, now: Moment) {
         if !mem::replace(&mut self.has_stalled, true) && self.leader.is_some() && self.hurried_since.is_none()
         {
-            self.stand_at = self.stand_at.max(now + self.jittered(SILENCE / 2));
+            self.stand_at = self.stand_at.max(now + self.jittered(CONTROLLER_SILENCE / 2));
         }
     }
 
     fn is_hurried(&self, now: Moment) -> bool {
-        self.hurried_since.is_some_and(|since| now - since < HURRY)
+        self.hurried_since.is_some_and(|since| now - since < HURRY + 2 * self.round_trip.usual)
     }
 
     fn ballot_time(&mut self) -> Duration {
         let ballot = BALLOTS.get(self.terms_without_leader).filter(|_| !self.has_stalled);
-        self.jittered(ballot.copied().unwrap_or(LONGEST_BALLOT))
+        self.jittered(ballot.copied().unwrap_or(LONGEST_BALLOT)) + self.round_trip.longest
     }
 
     fn jittered(&mut self, least: Duration) -> Duration {
@@ -223,7 +225,7 @@ impl Consensus {
         if leader.is_some_and(|leader| leader.id == id)
             && self.is_voter()
             && settled_at <= Some(heard_at)
-            && now - heard_at >= SILENCE_WHILE_AWAITED
+            && now - heard_at >= SILENCE_WHILE_AWAITED + self.round_trip().longest
         {
             mark!("quorum: a silent leader keeps writers waiting");
             self.hurry(now);
@@ -242,7 +244,7 @@ impl Consensus {
         if !self.election.is_hurried(now) {
             self.election.hurried_since = Some(now);
             self.election.loyal_until = now;
-            self.election.stand_at = now + HURRIED_STAGGER * self.rank();
+            self.election.stand_at = now + (HURRIED_STAGGER + self.round_trip().usual / 2) * self.rank();
         }
     }
 
@@ -254,10 +256,12 @@ impl Consensus {
             return;
         }
         self.election.note_elected(now);
-        let silence = if self.election.settled_at > Some(now) { SILENCE_OF_A_SUCCESSOR } else { SILENCE };
+        let silence =
+            if self.election.settled_at > Some(now) { SILENCE_OF_A_SUCCESSOR } else { CONTROLLER_SILENCE };
+        let silence = silence + self.round_trip().longest;
         self.election.loyal_until = now + (silence - HEAD_START);
         self.election.quiet_until = now;
-        self.election.stand_at = now + silence + CALM_STAGGER * self.rank();
+        self.election.stand_at = now + silence + (CALM_STAGGER + self.round_trip().usual / 2) * self.rank();
     }
 
     /// How many voters should get their turn before us.
@@ -306,9 +310,9 @@ impl Consensus {
                 return;
             }
             if log_end >= self.log().end() {
-                self.election.backed = Some((from, now + BACKING));
+                self.election.backed = Some((from, now + BACKING + self.round_trip().usual));
             }
-            self.make_way(now, MAKE_WAY);
+            self.make_way(now, MAKE_WAY + self.round_trip().usual);
         } else if term > self.raft.term
             && !are_we_better
             && !is_rival_making_way
@@ -372,13 +376,13 @@ impl Consensus {
             return;
         }
         let hurried = self.election.is_hurried(now);
-        self.election.stand_at =
-            now + self.election.jittered(if hurried { HURRIED_RETRY } else { CALM_RETRY });
+        let retry = if hurried { HURRIED_RETRY } else { CALM_RETRY };
+        self.election.stand_at = now + self.election.jittered(retry + self.round_trip().usual / 2);
         let own_vote_unsynced = self.raft.state == StateRole::Candidate && !self.writer.is_clean();
         if able && !own_vote_unsynced {
             if now >= self.election.trial_ends || self.raft.state != StateRole::PreCandidate {
                 self.election.votes.clear();
-                self.election.trial_ends = now + TRIAL;
+                self.election.trial_ends = now + TRIAL + self.round_trip().longest;
             }
             self.drive(now, |raft| raft.campaign(raft::CAMPAIGN_PRE_ELECTION));
         }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use raft::{Progress, eraftpb};
+use shoal_base::failover::{CONTROLLER_ABANDONED, CONTROLLER_IGNORED};
 use shoal_base::{BrokerId, Moment};
 use shoal_metadata::BrokerState;
 
@@ -11,14 +12,10 @@ use super::anchoring::Knocks;
 use super::counting::{Electorate, Vote};
 use super::membership_change::MembershipChange;
 use super::translate::raft_id;
-use super::{APPENDS_IN_FLIGHT, Consensus, HEARTBEAT, LATELY};
+use super::{APPENDS_IN_FLIGHT, Consensus, HEARTBEAT};
 use crate::message::Rpc;
 use crate::state::{Anchors, Change, State, pack};
 
-/// A leader that too few have answered for this long sends no more heartbeats, so that they can elect another.
-const IGNORED: Duration = Duration::from_millis(1500);
-/// They may merely be slow, so it steps down only just before they would have done so (Raft's check-quorum).
-const ABANDONED: Duration = Duration::from_millis(2300);
 /// Proposals pause this long for each attempt to hand over, so that the successor's log stays whole.
 const HANDOVER_PAUSE: Duration = Duration::from_millis(200);
 const HANDOVER_RETRY: Duration = Duration::from_millis(500);
@@ -99,7 +96,7 @@ impl Consensus {
 
     /// Whether we lead, and enough voters have just said so.
     pub fn is_confirmed(&self, now: Moment) -> bool {
-        self.is_followed(now, &self.voters, LATELY)
+        self.is_followed(now, &self.voters, self.lately())
     }
 
     /// The first round of heartbeats that has yet to be sent.
@@ -170,7 +167,7 @@ impl Consensus {
     }
 
     fn writing_followers(&self, now: Moment) -> Vec<Vote> {
-        let mut followers = self.followers(now, &self.voters, LATELY);
+        let mut followers = self.followers(now, &self.voters, self.lately());
         followers.retain(|vote| !self.is_stuck(vote.from));
         followers
     }
@@ -184,7 +181,7 @@ impl Consensus {
 
     /// Whether this voter is ourselves, or has just answered us as its leader.
     pub(super) fn answers(&self, now: Moment, id: BrokerId) -> bool {
-        id == self.me.id || self.leadership.as_ref().is_some_and(|it| it.has_heard(now, id, LATELY))
+        id == self.me.id || self.leadership.as_ref().is_some_and(|it| it.has_heard(now, id, self.lately()))
     }
 
     /// Replaces the commit index that raft-rs has worked out from a bare majority.
@@ -241,10 +238,10 @@ impl Consensus {
             (leadership.last_heartbeat, leadership.next_heartbeat) = (now, now + HEARTBEAT);
             leadership.round += 1;
         }
-        if is_beat && !self.has_gone_unanswered(now, IGNORED) {
+        if is_beat && !self.has_gone_unanswered(now, CONTROLLER_IGNORED) {
             self.drive(now, |raft| raft.ping());
         }
-        if self.has_gone_unanswered(now, ABANDONED) || self.lacks_only_an_excuse(now) {
+        if self.has_gone_unanswered(now, CONTROLLER_ABANDONED) || self.lacks_only_an_excuse(now) {
             return self.drive(now, |raft| raft.become_follower(raft.term, raft::INVALID_ID));
         }
         if !self.is_willing(now) {
@@ -255,6 +252,7 @@ impl Consensus {
     }
 
     fn has_gone_unanswered(&self, now: Moment, time: Duration) -> bool {
+        let time = time + self.round_trip().longest;
         self.leadership.as_ref().is_some_and(|it| it.has_listened(now, time))
             && !self.is_followed(now, &self.voters, time)
     }
@@ -264,7 +262,7 @@ impl Consensus {
         let Some(leadership) = self.leadership.as_ref().filter(|it| now >= it.next_handover) else { return };
         let is_fit = |id: &BrokerId| {
             self.peers[id].willing
-                && leadership.has_heard(now, *id, LATELY)
+                && leadership.has_heard(now, *id, self.lately())
                 && self.reach_of(*id) == Some(self.log().end().index)
         };
         let mut fit: Vec<_> = self.peers.keys().copied().filter(is_fit).collect();
@@ -273,10 +271,11 @@ impl Consensus {
         fit.sort_by_key(|id| (lags(id), !leadership.membership_change.wanted.contains(id)));
         let Some(&successor) = fit.get(leadership.handovers % fit.len().max(1)) else { return };
 
+        let trip = self.round_trip().usual;
         let leadership = self.leadership.as_mut().expect("we lead");
         leadership.handovers += 1;
-        leadership.paused_until = Some(now + HANDOVER_PAUSE);
-        leadership.next_handover = now + HANDOVER_RETRY;
+        leadership.paused_until = Some(now + HANDOVER_PAUSE + trip);
+        leadership.next_handover = now + HANDOVER_RETRY + 3 * trip;
         self.drive(now, |raft| raft.send_timeout_now(raft_id(successor)));
     }
 }

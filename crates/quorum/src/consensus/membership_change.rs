@@ -13,7 +13,7 @@ use std::net::SocketAddr;
 
 use shoal_base::{BrokerId, Incarnation, Moment, Sender, mark};
 
-use super::{Consensus, HEARTBEAT, LATELY};
+use super::{Consensus, HEARTBEAT};
 use crate::listed;
 use crate::message::Body;
 use crate::state::{Anchors, Change, State, VoterAddress, unpack};
@@ -105,7 +105,7 @@ impl Consensus {
             }
             Some(Move::Join(run)) => seats.push(VoterAddress { id: run.id, address: run.address }),
         }
-        if self.is_followed(now, &relied_on, LATELY) {
+        if self.is_followed(now, &relied_on, self.lately()) {
             tracing::info!(voters = listed(seats.iter().map(|seat| seat.id)), "changing the voters");
             self.propose(now, &Change::Voters(seats));
         }
@@ -131,9 +131,9 @@ impl Consensus {
 
     /// Its registration is on its way, and may end the reason for a change.
     fn is_a_voter_returning(&self, now: Moment, state: &State) -> bool {
-        self.peers
-            .values()
-            .any(|it| now - it.met < LATELY && !state.image.is_current(it.sender.id, it.sender.incarnation))
+        self.peers.values().any(|it| {
+            now - it.met < self.lately() && !state.image.is_current(it.sender.id, it.sender.incarnation)
+        })
     }
 
     /// Whether our log ends with the removal of one of two voters. If that has committed, the other has gone on without us.
@@ -155,7 +155,7 @@ impl Consensus {
         let leadership = self.leadership.as_ref().filter(|it| !it.membership_change.wanted.is_empty())?;
         let MembershipChange { wanted, ready, .. } = &leadership.membership_change;
         let newcomer = ready.values().find(|(run, at)| {
-            now - *at < LATELY
+            now - *at < self.lately()
                 && !self.voters.contains(&run.id)
                 && state.image.is_current(run.id, run.incarnation)
         });

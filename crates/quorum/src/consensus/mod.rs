@@ -23,7 +23,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use raft::{Raft, StateRole};
-use shoal_base::{BrokerId, Moment, Sender, Threshold, earliest, threshold};
+use shoal_base::{BrokerId, Moment, RoundTrip, Sender, Threshold, earliest, threshold};
 use shoal_metadata::Absence;
 
 use self::absences::Absences;
@@ -72,6 +72,8 @@ pub struct Consensus {
     /// The highest index that anybody has told this run is committed, and who has (`member/witness.rs`).
     witnessed: Option<(BrokerId, u64)>,
     aside: bool,
+    /// The other voters that answer pings, whether or not a connection to them stands.
+    pub pinged: Vec<BrokerId>,
     /// Its files are copies, and no voter on original ones has spoken to this run (`member/adoption.rs`).
     is_unexplained_copy: bool,
     election: Election,
@@ -121,6 +123,7 @@ impl Consensus {
             gone_after: state.image.settings().gone_after,
             witnessed: None,
             aside: false,
+            pinged: Vec::new(),
             is_unexplained_copy: has_copied_files,
             election: Election::new(seed, now),
             leadership: None,
@@ -151,6 +154,18 @@ impl Consensus {
     /// Returns what it was before.
     pub fn step_aside(&mut self, aside: bool) -> bool {
         mem::replace(&mut self.aside, aside)
+    }
+
+    pub fn round_trip(&self) -> RoundTrip {
+        self.election.round_trip
+    }
+
+    pub fn set_round_trip(&mut self, round_trip: RoundTrip) {
+        self.election.round_trip = round_trip;
+    }
+
+    fn lately(&self) -> Duration {
+        LATELY + self.round_trip().longest
     }
 
     pub fn is_trusted(&self) -> bool {
@@ -259,10 +274,11 @@ impl Consensus {
             return;
         }
         self.election.lost.remove(&from.id);
+        let lately = self.lately();
         match self.peers.get_mut(&from.id) {
             Some(peer) if peer.sender == from => return peer.heard = now,
             // A second process that was given a live voter's id must not displace it.
-            Some(peer) if peer.sender.address != from.address && now - peer.heard < LATELY => return,
+            Some(peer) if peer.sender.address != from.address && now - peer.heard < lately => return,
             _ => {}
         }
         let peer = Peer {

@@ -444,7 +444,7 @@ impl Member {
     }
 
     fn spread(&mut self, now: Moment) {
-        let needy = self.catch_up.give_up(now) || !self.is_in_tree() || now >= self.heartbeats.overdue_at();
+        let needy = self.catch_up.give_up(now) || !self.is_in_tree() || now >= self.heartbeat_overdue_at();
         let needy = needy && self.consensus.leading().is_none();
         let Self { state, consensus, outbox, .. } = self;
         let has_heartbeat = self.heartbeats.take_unrelayed();
@@ -452,8 +452,15 @@ impl Member {
         if has_heartbeat && self.relay.has_pushed_all(state) {
             self.relay.greet(now, self.me.id, state, outbox);
         }
+        if has_heartbeat && consensus.is_voter() && consensus.leading().is_none() {
+            // Only the controller has a use for its connections, and an election must not have to make the others.
+            let others = state.voter_addresses().filter(|&address| address != self.me.address);
+            outbox.extend(others.map(|address| (address, Body::Beacon)));
+        }
         self.relay.push(state, consensus.log(), has_heartbeat, outbox);
         consensus.trim(state);
+        (self.catch_up.round_trip, self.calling.round_trip) =
+            (consensus.round_trip(), consensus.round_trip());
         outbox.extend(self.catch_up.poll(now, state.index()).map(|source| (source, Body::Pull)));
         let (contacts, witnessed) = (&consensus.writer.identity().contacts, self.witness.knows);
         let has_asked = self.calling.ask(now, needy, state, contacts, witnessed, outbox);
@@ -465,6 +472,10 @@ impl Member {
         }
     }
 
+    fn heartbeat_overdue_at(&self) -> Moment {
+        self.heartbeats.overdue_at() + self.consensus.round_trip().usual
+    }
+
     pub fn deadline(&self) -> Option<Moment> {
         let expects_heartbeat = !self.calling.is_asking() && self.consensus.leading().is_none();
         earliest([
@@ -473,7 +484,7 @@ impl Member {
             self.catch_up.deadline(),
             self.calling.deadline(),
             self.witness.deadline(),
-            expects_heartbeat.then(|| self.heartbeats.overdue_at()),
+            expects_heartbeat.then(|| self.heartbeat_overdue_at()),
             self.take_over.as_ref().map(TakeOver::deadline),
         ])
     }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
 use rand::{RngExt, SeedableRng};
-use shoal_base::{Moment, Sender, earliest};
+use shoal_base::{Moment, RoundTrip, Sender, earliest};
 
 use crate::log::Position;
 use crate::message::Body;
@@ -23,6 +23,7 @@ const REMINDING_MEMBERS: u32 = 8;
 const SPARE_CONTACTS: usize = 8;
 
 pub struct Calling {
+    pub round_trip: RoundTrip,
     me: Sender,
     /// Without our own address.
     join: BTreeSet<SocketAddr>,
@@ -39,6 +40,7 @@ pub struct Calling {
 impl Calling {
     pub fn new(me: Sender, join: &[SocketAddr], seed: u64, now: Moment) -> Self {
         let mut calling = Self {
+            round_trip: RoundTrip::default(),
             me,
             join: BTreeSet::new(),
             is_listed: false,
@@ -110,7 +112,8 @@ impl Calling {
         if now < self.next_ask {
             return false;
         }
-        self.next_ask = now + ((now - since) / 4).clamp(SHORTEST_PAUSE, LONGEST_PAUSE);
+        self.next_ask =
+            now + ((now - since) / 4).clamp(SHORTEST_PAUSE, LONGEST_PAUSE).max(self.round_trip.usual / 2);
         let known = contacts.iter().chain(&self.join).copied();
         let called: BTreeSet<_> = if self.has_met_member {
             let voter = state.voter_addresses().choose(&mut self.rng);

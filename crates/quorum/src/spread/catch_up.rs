@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use shoal_base::{BrokerId, Moment, Sender};
+use shoal_base::{BrokerId, Moment, RoundTrip, Sender};
 
 /// A nudge may outrun the entry by this much before the parent is taken to be stalled.
 const PUSH_PATIENCE: Duration = Duration::from_millis(50);
@@ -28,12 +28,12 @@ pub enum Push {
 }
 
 impl Push {
-    fn patience(self) -> Duration {
+    fn patience(self, trip: Duration) -> Duration {
         match self {
             Self::NotComing => Duration::ZERO,
-            Self::Due => PUSH_PATIENCE,
+            Self::Due => PUSH_PATIENCE + trip / 2,
             Self::Descending { partitions } => {
-                PUSH_PATIENCE + DESCENT_PER_PARTITION * partitions.min(MOST_COUNTED) as u32
+                PUSH_PATIENCE + trip + DESCENT_PER_PARTITION * partitions.min(MOST_COUNTED) as u32
             }
         }
     }
@@ -41,6 +41,7 @@ impl Push {
 
 #[derive(Default)]
 pub struct CatchUp {
+    pub round_trip: RoundTrip,
     /// A peer that said it was ahead of us, and how far.
     source: Option<(Sender, u64)>,
     /// Pull at that moment, unless that index has been applied.
@@ -56,7 +57,7 @@ impl CatchUp {
         if self.source.is_none() || !matches!(push, Push::Descending { .. }) {
             self.source = Some((peer, index));
         }
-        let at = now + push.patience();
+        let at = now + push.patience(self.round_trip.usual);
         if self.due.is_none_or(|(due, _)| at < due) {
             self.due = Some((at, index));
         }
@@ -95,7 +96,8 @@ impl CatchUp {
             return None;
         }
         (self.source, self.due) = (None, None);
-        self.pulling = Some((source.id, now + PULL_PATIENCE * (1 << self.unanswered.min(MOST_DOUBLINGS))));
+        let patience = PULL_PATIENCE * (1 << self.unanswered.min(MOST_DOUBLINGS)) + self.round_trip.usual;
+        self.pulling = Some((source.id, now + patience));
         Some(source.address)
     }
 

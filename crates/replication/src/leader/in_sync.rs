@@ -40,16 +40,19 @@ impl Leader {
         // An arriving copy that still answers confirms no write.
         let mut awaited = self.followers.iter().zip(&lags).filter(|(follower, _)| follower.counts());
         let is_unreachable = |(follower, &lag): (&Progress, _)| {
-            self.writes.stuck && lag > UNREACHABLE && !is_fed(cx, follower)
+            self.writes.stuck && lag > cx.clock.unreachable() && !is_fed(cx, follower)
                 || lag > SLOW && is_lost(cx, follower)
         };
         let alone = (self.writes.stuck || awaited.clone().next().is_some()) && awaited.all(is_unreachable);
         // What cost the cluster its controller may have silenced every link, and a successor's too.
-        let is_our_fault = alone && cx.now.at - cx.broker.controller_since > UNREACHABLE;
+        let is_our_fault = alone && cx.now.at - cx.broker.controller_since > cx.clock.unreachable();
         if is_our_fault && self.followers.has_successor() && self.proposer.asked.again(cx) {
             asks.resignations.push((self.id, self.epoch));
         } else if self.proposer.proposal.is_some()
-            && self.proposer.asked.again_after(cx, self.pause_between_asks(&lags))
+            && self
+                .proposer
+                .asked
+                .again_after(cx, self.pause_between_asks(&lags) + 2 * cx.clock.round_trip.usual)
         {
             asks.proposals.extend(self.proposer.proposal.as_deref().cloned());
         } else if self.proposer.proposal.is_none()
@@ -177,7 +180,9 @@ impl Leader {
         let timeouts = match (follower.replica_state, &follower.feed) {
             (ReplicaState::Trusted, Feed::Streaming { .. }) if is_write_failing => longest.min(SLOW),
             (ReplicaState::Trusted, Feed::Streaming { .. }) => longest,
-            (ReplicaState::Trusted, Feed::None) if !follower.is_full => longest.min(NEW_SESSION),
+            (ReplicaState::Trusted, Feed::None) if !follower.is_full => {
+                longest.min(NEW_SESSION + cx.clock.round_trip.longest)
+            }
             _ => SLOW,
         };
         if !follower.live || lag >= timeouts || follower.is_damaged {
@@ -258,11 +263,12 @@ impl Leader {
     }
 }
 
-/// How long a follower has kept this partition waiting. A link that is already silent need not be waited
-/// out again for each partition.
+/// How long a follower has kept this partition waiting, beyond the two round trips that any would take. A link that is
+/// already silent need not be waited out again for each partition.
 fn lag(cx: &mut Context, follower: &Progress) -> Duration {
     let Some(lag) = follower.durability.lag(&cx.clock) else { return Duration::ZERO };
-    cx.broker.links.peer(follower.broker).map_or(lag, |peer| lag.max(peer.silence(&cx.clock)))
+    let lag = cx.broker.links.peer(follower.broker).map_or(lag, |peer| lag.max(peer.silence(&cx.clock)));
+    lag.saturating_sub(2 * cx.clock.round_trip.usual)
 }
 
 /// A follower that is in session and still talks to us is overloaded, and would be for any other leader too.

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
+use shoal_base::failover::CONNECT_TIMEOUT;
 use shoal_base::{
     Batch, BrokerId, Decider, HoldDown, Moment, Offset, PartitionId, Sender, Threshold, mark, threshold,
 };
@@ -29,7 +30,6 @@ const FIRST_REDIAL: Duration = Duration::from_millis(20);
 const LAST_REDIAL: Duration = Duration::from_millis(400);
 /// The lower id dials. The higher does so too after this long, since only it may know that a link died.
 const SECOND_TO_DIAL: Duration = Duration::from_millis(700);
-const DIAL_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// After a link has ended, the next must still answer at this age before we believe in it. One that loses only
 /// large packets carries its greetings, and then hangs as the last did. Only credit is an answer: whatever else the peer
@@ -52,6 +52,7 @@ pub struct Peer {
     pub link: Option<Link>,
     decider: Decider,
     dials_first: bool,
+    /// If we are the first to dial.
     dial_at: Moment,
     dialed_at: Option<Moment>,
     redial: Duration,
@@ -110,7 +111,7 @@ impl Link {
 
 impl Peer {
     pub(super) fn new(me: BrokerId, decider: Decider, who: Sender, now: Moment) -> Self {
-        let mut peer = Self {
+        Self {
             who,
             link: None,
             decider,
@@ -125,9 +126,7 @@ impl Peer {
             dropped: None,
             rest: None,
             harm: Harm::default(),
-        };
-        peer.dial_after(now, Duration::ZERO);
-        peer
+        }
     }
 
     pub fn link(&self) -> Option<LinkId> {
@@ -280,8 +279,10 @@ impl Peer {
 
     /// Whether we have had no working link to it for seconds, however many have been opened meanwhile.
     pub fn is_lost(&self, clock: &Stopwatch) -> bool {
-        let has_long_failed = self.on_trial_since.is_some_and(|since| clock.since(since) > UNREACHABLE);
-        self.silence(clock) > if has_long_failed { SILENCE_ON_TRIAL } else { UNREACHABLE }
+        let unreachable = clock.unreachable();
+        let has_long_failed = self.on_trial_since.is_some_and(|since| clock.since(since) > unreachable);
+        self.silence(clock)
+            > if has_long_failed { SILENCE_ON_TRIAL + clock.round_trip.longest } else { unreachable }
     }
 
     pub fn put_on_probation(&mut self, now: Moment) {
@@ -338,32 +339,32 @@ impl Peer {
         self.is_out_of_reach = self.silent_since.is_some_and(|since| now - since > SILENCE_ON_TRIAL);
         self.on_trial_since.get_or_insert(*self.silent_since.get_or_insert(now));
         // A peer whose metadata lags ours greets us and hangs up, which must not become a tight loop.
-        self.dial_after(now, self.dialed_at.map_or(Duration::ZERO, |at| (at + FIRST_REDIAL) - now));
+        self.dial_at = self.dialed_at.map_or(now, |at| now.max(at + FIRST_REDIAL));
     }
 
     pub(super) fn dial_failed(&mut self, now: Moment) {
-        self.dial_after(now, self.redial);
+        self.dial_at = now + self.redial;
         self.redial = LAST_REDIAL.min(2 * self.redial);
-    }
-
-    fn dial_after(&mut self, now: Moment, wait: Duration) {
-        self.dial_at = now + if self.dials_first { wait } else { wait + SECOND_TO_DIAL };
     }
 
     pub(super) fn review(&mut self, clock: &Stopwatch, orders: &mut Vec<Order>) {
         self.overhear();
-        if !self.suspected && (self.link.is_none() || self.silence(clock) > QUIET) {
+        if !self.suspected && (self.link.is_none() || self.silence(clock) > QUIET + clock.round_trip.longest)
+        {
             self.suspected = true;
             orders.push(Order::Suspect(self.who.id));
         }
-        if self.decider.is_first() && self.link.is_none() && self.dial_at <= clock.now() {
-            (self.dialed_at, self.dial_at) = (Some(clock.now()), clock.now() + DIAL_TIMEOUT);
+        // A second link would take the place of the first, so each dial gets the time that it needs.
+        let connecting = clock.round_trip.with_connecting();
+        let head_start = if self.dials_first { Duration::ZERO } else { SECOND_TO_DIAL + connecting };
+        if self.decider.is_first() && self.link.is_none() && self.dial_at + head_start <= clock.now() {
+            (self.dialed_at, self.dial_at) = (Some(clock.now()), clock.now() + CONNECT_TIMEOUT + connecting);
             orders.push(Order::Dial(self.who.address));
         }
     }
 
     pub(super) fn dead_link(&self, clock: &Stopwatch) -> Option<LinkId> {
-        self.link().filter(|_| self.silence(clock) > UNREACHABLE)
+        self.link().filter(|_| self.silence(clock) > UNREACHABLE + clock.round_trip.longest)
     }
 
     pub(super) fn needs_review(&self) -> bool {

@@ -172,7 +172,11 @@ impl Replicas {
     /// Lets those go who have passed, and asks again for the others.
     pub(super) fn review_barrier(&mut self) {
         let now = self.cx.now.at;
-        self.cx.broker.barrier.controller.give_up_after(now, READ_INDEX_AGAIN);
+        self.cx
+            .broker
+            .barrier
+            .controller
+            .give_up_after(now, READ_INDEX_AGAIN + self.cx.clock.round_trip.usual);
         if self.cx.broker.barrier.review_at.take_if(|at| *at <= now).is_none() {
             return;
         }

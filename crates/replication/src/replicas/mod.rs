@@ -126,6 +126,10 @@ impl Replicas {
         }
     }
 
+    pub fn handle_round_trip(&mut self, round_trip: shoal_base::RoundTrip) {
+        self.cx.clock.round_trip = round_trip;
+    }
+
     /// To be called about twice a second, with what the brokers' clocks say together.
     pub fn handle_date(&mut self, date: Date) {
         self.cx.disk.store.set_date(date);

@@ -8,14 +8,14 @@ use std::time::Duration;
 
 use mio::Registry;
 use rustc_hash::FxHashMap;
-use shoal_base::Moment;
+use shoal_base::{Moment, RoundTrip};
 use shoal_node::{ControlInput, Knock};
 
 use crate::events::Source;
 use crate::net::Stream;
 
-/// Just short of the kernel's first retry: whoever still wants to know knocks again.
-const CONNECT_TIMEOUT: Duration = Duration::from_millis(900);
+/// On a quick network. Just short of the kernel's first retry: whoever still wants to know knocks again.
+const KNOCK_TIMEOUT: Duration = Duration::from_millis(900);
 const MAX_UNANSWERED: usize = 2048;
 
 struct Unanswered {
@@ -26,6 +26,7 @@ struct Unanswered {
 
 #[derive(Default)]
 pub struct Knocks {
+    pub round_trip: RoundTrip,
     /// Oldest first.
     unanswered: BTreeMap<u64, Unanswered>,
     /// The last knock at each address, while it is among those.
@@ -48,7 +49,7 @@ impl Knocks {
         let started = Stream::dial(address).and_then(|mut stream| {
             stream.reset_on_close();
             stream.register(registry, Source::Knock.token(self.last_id))?;
-            Ok(Unanswered { stream, address, expires: now + CONNECT_TIMEOUT })
+            Ok(Unanswered { stream, address, expires: now + KNOCK_TIMEOUT + self.round_trip.longest })
         });
         match started {
             Ok(knock) => {

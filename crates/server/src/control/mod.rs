@@ -145,6 +145,7 @@ impl ControlLoop {
             }
             let is_starting = self.peers.reception.is_starting;
             self.peers.operators.answer(|| Report { is_starting, ..self.plane.report() });
+            self.peers.set_round_trip(self.plane.round_trip());
             self.peers.flush(now.at);
             let took = clock::moment() - began;
             if took >= LONG_TURN {
@@ -169,11 +170,11 @@ impl ControlLoop {
 
     /// Takes in all that the last wait found. Says whether the data thread ended.
     fn gather(&mut self, mail: Vec<ControlMail>, inputs: &mut Vec<ControlInput>) -> Result<bool, Error> {
-        let mut data_ended = false;
+        let (now, mut data_ended) = (clock::moment(), false);
         for (source, id, event) in self.reactor.events() {
             match source {
                 Source::Signals => inputs.extend(self.signals.pending().map(|_| ControlInput::Terminate)),
-                _ => self.peers.note(source, id, event),
+                _ => self.peers.note(now, source, id, event),
             }
         }
         let now = clock::moment();

@@ -107,7 +107,7 @@ impl Console {
         let mut peer_acceptor = PeerAcceptor::new(self.secret.clone(), self.certificates.clone(), me, false);
         let (mut channels, mut scratch) = (Channels::new(MAX_FRAME_BYTES), Scratch::default());
         let give_up = clock::moment() + ANSWER_WITHIN;
-        peer_acceptor.dial(clock::moment(), reactor.registry(), address, Lane::Operator);
+        peer_acceptor.dial(clock::moment(), address, Lane::Operator, clock::moment());
         while clock::moment() < give_up {
             reactor.wait(
                 earliest([Some(give_up), peer_acceptor.deadline(), channels.deadline()]),
@@ -115,11 +115,12 @@ impl Console {
             );
             for (source, id, event) in reactor.events() {
                 match source {
-                    Source::Handshake => peer_acceptor.note(reactor.registry(), id, event),
+                    Source::Handshake => peer_acceptor.note(clock::moment(), reactor.registry(), id, event),
                     _ => channels.note(id, event),
                 }
             }
-            for outcome in peer_acceptor.take_outcomes(clock::moment(), reactor.registry()) {
+            peer_acceptor.poll(clock::moment(), reactor.registry());
+            for outcome in peer_acceptor.take_outcomes() {
                 let (Outcome::Dialled { result, .. } | Outcome::Accepted { result, .. }) = outcome;
                 let id = channels.add(reactor.registry(), result?.channel)?;
                 channels.send(id, &question.clone().into());

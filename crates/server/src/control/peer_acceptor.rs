@@ -10,7 +10,9 @@ use std::time::Duration;
 
 use mio::Registry;
 use mio::event::Event;
-use shoal_base::{Incarnation, Moment, Strangers};
+use shoal_base::failover::{CONTROL_UNACKNOWLEDGED, HANDSHAKE_TIMEOUT, LINK_UNACKNOWLEDGED};
+use shoal_base::{Incarnation, Moment, RoundTrip, Strangers, earliest};
+use shoal_node::peers::{DialStep, Dials};
 
 use crate::certificates::Certificates;
 use crate::events::Source;
@@ -18,20 +20,16 @@ use crate::net::Stream;
 use crate::peer::{Agreement, Channel, Encryption, Failure, Handshake, Lane, Secret, Step};
 use crate::process;
 
-/// Shorter than the kernel's first retry, so that fresh attempts take the place of its back-off.
-const CONNECT_WITHIN: Duration = Duration::from_millis(500);
-/// The data plane is promised a prompt answer.
-const LINK_WITHIN: Duration = Duration::from_secs(1);
-/// Outlasts a stall of the other process.
-const PROVE_WITHIN: Duration = Duration::from_secs(5);
-
-/// How long bytes may go unacknowledged. A link is dearer to set up again, so it outlasts a tolerated stall of a machine.
-fn give_up_after(lane: Lane) -> Duration {
-    match lane {
-        Lane::Control => Duration::from_millis(1500),
-        Lane::Data | Lane::Bulk | Lane::Operator => Duration::from_secs(3),
-    }
+/// How long bytes may go unacknowledged.
+pub fn give_up_after(lane: Lane, round_trip: RoundTrip) -> Duration {
+    round_trip.longest + if lane == Lane::Control { CONTROL_UNACKNOWLEDGED } else { LINK_UNACKNOWLEDGED }
 }
+
+/// What is dialled. Bulk connections to one broker each have a number of their own.
+type Target = (SocketAddr, Lane, u64);
+
+/// The numbers of accepted visits begin here, and those of attempts never reach it.
+const FIRST_ACCEPTED: u64 = 1 << 48;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Trouble {
@@ -53,6 +51,8 @@ pub struct Proven {
     pub lane: Lane,
     pub is_myself: bool,
     pub checks_clients: bool,
+    /// When the attempt began, if it was dialled.
+    pub started: Moment,
 }
 
 struct Visit {
@@ -65,24 +65,17 @@ struct Visit {
     encrypting: bool,
     heard: Vec<u8>,
     to_say: Vec<u8>,
+    /// If it was accepted, when its present stage began.
     started: Moment,
 }
 
 impl Visit {
-    fn expires(&self) -> Moment {
-        match self.dialled {
-            _ if !self.connected => self.started + CONNECT_WITHIN,
-            Some(Lane::Data) => self.started + LINK_WITHIN,
-            _ => self.started + PROVE_WITHIN,
-        }
-    }
-
     fn advance(&mut self, certificates: Option<&Certificates>) -> Result<Option<Agreement>, Trouble> {
         if !self.connected {
             self.stream.connected()?;
             self.connected = true;
             self.stream.tune()?;
-            self.stream.give_up_after(give_up_after(Lane::Control))?;
+            self.stream.give_up_after(LINK_UNACKNOWLEDGED)?;
             self.speak()?;
         }
         while self.finish_encrypting()?
@@ -139,23 +132,35 @@ impl Visit {
         }
     }
 
-    fn end(self, registry: &Registry, result: Result<Agreement, Trouble>) -> Outcome {
-        let Self { mut stream, address, dialled, .. } = self;
-        let result = result.and_then(|agreement| {
-            let Agreement { lane, with_itself: is_myself, checks_clients, .. } = agreement;
-            stream.deregister(registry)?;
-            stream.tune()?;
-            stream.give_up_after(give_up_after(lane))?;
-            Ok(Proven { channel: Channel::new(stream, address, agreement), lane, is_myself, checks_clients })
-        });
-        match dialled {
-            Some(lane) => Outcome::Dialled { to: address, lane, result },
-            None => Outcome::Accepted { from: address, result },
-        }
+    /// It rises with each stage that gets a time-out of its own. A stranger reaches none before it has proved itself.
+    fn stage(&self) -> u8 {
+        u8::from(self.connected) + u8::from(self.stream.tls().is_some())
+    }
+
+    fn prove(
+        self,
+        registry: &Registry,
+        agreement: Agreement,
+        round_trip: RoundTrip,
+    ) -> Result<Proven, Trouble> {
+        let Self { mut stream, address, started, .. } = self;
+        let Agreement { lane, with_itself: is_myself, checks_clients, .. } = agreement;
+        stream.deregister(registry)?;
+        stream.tune()?;
+        stream.give_up_after(give_up_after(lane, round_trip))?;
+        Ok(Proven {
+            channel: Channel::new(stream, address, agreement),
+            lane,
+            is_myself,
+            checks_clients,
+            started,
+        })
     }
 }
 
 pub struct PeerAcceptor {
+    pub round_trip: RoundTrip,
+    dials: Dials<Target>,
     secret: Secret,
     certificates: Option<Certificates>,
     me: Incarnation,
@@ -165,6 +170,7 @@ pub struct PeerAcceptor {
     /// The accepted ones among the visits.
     strangers: Strangers<u64>,
     max_strangers: usize,
+    /// Of the accepted ones.
     expiries: BTreeSet<(Moment, u64)>,
     outcomes: Vec<Outcome>,
 }
@@ -179,12 +185,14 @@ impl PeerAcceptor {
         let (visits, strangers, expiries, outcomes) = Default::default();
         let max_strangers = process::raise_open_file_limit().peer_strangers();
         Self {
+            round_trip: RoundTrip::default(),
+            dials: Dials::default(),
             secret,
             certificates,
             me,
             checks_clients,
             visits,
-            last_id: 0,
+            last_id: FIRST_ACCEPTED,
             strangers,
             max_strangers,
             expiries,
@@ -196,12 +204,10 @@ impl PeerAcceptor {
         self.certificates.is_some()
     }
 
-    /// Exactly one outcome follows.
-    pub fn dial(&mut self, now: Moment, registry: &Registry, to: SocketAddr, lane: Lane) {
-        match Stream::dial(to) {
-            Ok(stream) => self.begin(now, registry, stream, to, Some(lane)),
-            Err(error) => self.outcomes.push(Outcome::Dialled { to, lane, result: Err(error.into()) }),
-        }
+    /// Fresh attempts are made until then. One outcome follows, which all who dial the same meanwhile share, but for bulk.
+    pub fn dial(&mut self, now: Moment, to: SocketAddr, lane: Lane, until: Moment) {
+        self.last_id += 1;
+        self.dials.want(now, (to, lane, if lane == Lane::Bulk { self.last_id } else { 0 }), until);
     }
 
     pub fn admit(&mut self, now: Moment, registry: &Registry, stream: Stream, from: SocketAddr) {
@@ -210,42 +216,76 @@ impl PeerAcceptor {
         {
             self.end(registry, displaced, Err(Trouble::Silence));
         }
-        self.begin(now, registry, stream, from, None);
+        self.last_id += 1;
+        self.strangers.insert(self.last_id, from.ip());
+        self.expiries.insert((now + HANDSHAKE_TIMEOUT, self.last_id));
+        self.begin(now, registry, self.last_id, stream, from, None);
     }
 
-    pub fn note(&mut self, registry: &Registry, id: u64, event: &Event) {
+    pub fn note(&mut self, now: Moment, registry: &Registry, id: u64, event: &Event) {
         let Some(visit) = self.visits.get_mut(&id) else { return };
         visit.stream.note(event);
-        self.expiries.remove(&(visit.expires(), id));
+        let stage = visit.stage();
         match visit.advance(self.certificates.as_ref()).transpose() {
             Some(result) => self.end(registry, id, result),
-            None => _ = self.expiries.insert((visit.expires(), id)),
+            None if visit.stage() == stage => {}
+            None if visit.dialled.is_some() => self.dials.handle_progress(now, id),
+            None => {
+                self.expiries.remove(&(mem::replace(&mut visit.started, now) + HANDSHAKE_TIMEOUT, id));
+                self.expiries.insert((now + HANDSHAKE_TIMEOUT, id));
+            }
         }
+        self.abandon_attempts();
     }
 
-    pub fn take_outcomes(&mut self, now: Moment, registry: &Registry) -> Vec<Outcome> {
+    /// Makes the attempts that are due, and ends what has taken too long.
+    pub fn poll(&mut self, now: Moment, registry: &Registry) {
+        for step in self.dials.poll(now) {
+            match step {
+                DialStep::Connect(id, (to, lane, _)) => match Stream::dial(to) {
+                    Ok(stream) => self.begin(now, registry, id, stream, to, Some(lane)),
+                    Err(error) => {
+                        self.dials.end(id);
+                        self.outcomes.push(Outcome::Dialled { to, lane, result: Err(error.into()) })
+                    }
+                },
+                DialStep::Silence((to, lane, _)) => {
+                    self.outcomes.push(Outcome::Dialled { to, lane, result: Err(Trouble::Silence) })
+                }
+            }
+        }
+        self.abandon_attempts();
         while let Some(&(expires, id)) = self.expiries.first()
             && expires <= now
         {
             self.end(registry, id, Err(Trouble::Silence));
         }
+    }
+
+    fn abandon_attempts(&mut self) {
+        let abandoned = self.dials.take_abandoned().filter_map(|id| self.visits.remove(&id));
+        abandoned.for_each(|visit| visit.stream.reset_on_close());
+    }
+
+    pub fn take_outcomes(&mut self) -> Vec<Outcome> {
         mem::take(&mut self.outcomes)
     }
 
     pub fn deadline(&self) -> Option<Moment> {
-        if self.outcomes.is_empty() { self.expiries.first().map(|&(at, _)| at) } else { Some(Moment::START) }
+        let outcomes = (!self.outcomes.is_empty()).then_some(Moment::START);
+        earliest([outcomes, self.dials.deadline(), self.expiries.first().map(|&(at, _)| at)])
     }
 
     fn begin(
         &mut self,
         now: Moment,
         registry: &Registry,
+        id: u64,
         stream: Stream,
         address: SocketAddr,
         dialled: Option<Lane>,
     ) {
-        self.last_id += 1;
-        let (id, heard, mut to_say) = (self.last_id, Vec::new(), Vec::new());
+        let (heard, mut to_say) = (Vec::new(), Vec::new());
         let encryption = match &self.certificates {
             None => Encryption::Unable,
             Some(certificates) if certificates.demanded_of_peers => Encryption::Demanded,
@@ -269,25 +309,28 @@ impl PeerAcceptor {
             to_say,
             started: now,
         };
-        if let Err(error) = visit.stream.register(registry, Source::Handshake.token(id)) {
-            return self.outcomes.push(visit.end(registry, Err(error.into())));
-        }
-        if dialled.is_none() {
-            self.strangers.insert(id, address.ip());
-        }
-        self.expiries.insert((visit.expires(), id));
+        let registered = visit.stream.register(registry, Source::Handshake.token(id));
         self.visits.insert(id, visit);
+        if let Err(error) = registered {
+            self.end(registry, id, Err(error.into()));
+        }
     }
 
     fn end(&mut self, registry: &Registry, id: u64, result: Result<Agreement, Trouble>) {
         let visit = self.visits.remove(&id).expect("only visits in progress are indexed");
+        self.dials.end(id);
         self.strangers.remove(id);
-        self.expiries.remove(&(visit.expires(), id));
+        self.expiries.remove(&(visit.started + HANDSHAKE_TIMEOUT, id));
         match result {
             Ok(_) => self.strangers.note_proof(visit.address.ip()),
             Err(Trouble::Silence) => visit.stream.reset_on_close(),
             Err(_) => {}
         }
-        self.outcomes.push(visit.end(registry, result));
+        let (address, dialled) = (visit.address, visit.dialled);
+        let result = result.and_then(|agreement| visit.prove(registry, agreement, self.round_trip));
+        self.outcomes.push(match dialled {
+            Some(lane) => Outcome::Dialled { to: address, lane, result },
+            None => Outcome::Accepted { from: address, result },
+        });
     }
 }

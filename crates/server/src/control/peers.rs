@@ -8,14 +8,15 @@ use bytes::Bytes;
 use mio::Registry;
 use mio::event::Event;
 use mio::net::UdpSocket;
-use shoal_base::{Moment, Sender, earliest};
+use shoal_base::failover::CONNECT_TIMEOUT;
+use shoal_base::{Moment, RoundTrip, Sender, earliest};
 use shoal_node::{ControlInput, DataInput, Knock};
 
 use super::datagrams::Datagrams;
 use super::knocks::Knocks;
 use super::messenger::Messenger;
 use super::operators::Operators;
-use super::peer_acceptor::{Outcome, PeerAcceptor, Proven, Trouble};
+use super::peer_acceptor::{Outcome, PeerAcceptor, Proven, Trouble, give_up_after};
 use super::reception::{Openness, Reception};
 use crate::certificates::Certificates;
 use crate::events::{Mailbox, Source};
@@ -87,12 +88,12 @@ impl Peers {
         })
     }
 
-    pub fn note(&mut self, source: Source, id: u64, event: &Event) {
+    pub fn note(&mut self, now: Moment, source: Source, id: u64, event: &Event) {
         match source {
             Source::Listener => self.listener.note(),
             Source::Datagrams => self.datagrams.note(),
             Source::Knock => self.knocks.note(id, &mut self.inputs),
-            Source::Handshake => self.peer_acceptor.note(&self.registry, id, event),
+            Source::Handshake => self.peer_acceptor.note(now, &self.registry, id, event),
             Source::Channel => self.messenger.note(id, event),
             Source::Operator => self.operators.note(id, event),
             Source::Mail | Source::Signals | Source::Client => {}
@@ -111,11 +112,20 @@ impl Peers {
         for (stream, from) in self.listener.accept(now) {
             self.peer_acceptor.admit(now, &self.registry, stream, from);
         }
-        for outcome in self.peer_acceptor.take_outcomes(now, &self.registry) {
+        self.peer_acceptor.poll(now, &self.registry);
+        for outcome in self.peer_acceptor.take_outcomes() {
             match outcome {
                 Outcome::Dialled { to, lane, result } => self.handle_dialled(now, to, lane, result, inputs),
                 Outcome::Accepted { from, result } => self.handle_accepted(from, result),
             }
+        }
+    }
+
+    pub fn set_round_trip(&mut self, round_trip: RoundTrip) {
+        let before = std::mem::replace(&mut self.peer_acceptor.round_trip, round_trip);
+        self.knocks.round_trip = round_trip;
+        if before.longest != round_trip.longest {
+            self.messenger.give_up_after(give_up_after(Lane::Control, round_trip));
         }
     }
 
@@ -133,18 +143,19 @@ impl Peers {
     }
 
     pub fn dial_link(&mut self, now: Moment, to: SocketAddr) {
-        self.peer_acceptor.dial(now, &self.registry, to, Lane::Data);
+        self.peer_acceptor.dial(now, to, Lane::Data, now + CONNECT_TIMEOUT);
     }
 
     pub fn dial_bulk(&mut self, now: Moment, to: SocketAddr) {
-        self.peer_acceptor.dial(now, &self.registry, to, Lane::Bulk);
+        self.peer_acceptor.dial(now, to, Lane::Bulk, now);
     }
 
     pub fn flush(&mut self, now: Moment) {
         self.messenger.flush(now);
-        while let Some(to) = self.messenger.next_to_dial(now) {
-            self.peer_acceptor.dial(now, &self.registry, to, Lane::Control);
+        while let Some((to, until)) = self.messenger.next_to_dial(now) {
+            self.peer_acceptor.dial(now, to, Lane::Control, until);
         }
+        self.peer_acceptor.poll(now, &self.registry);
     }
 
     pub fn is_flushed(&self) -> bool {
@@ -197,11 +208,11 @@ impl Peers {
             }
             Err(trouble) => tracing::debug!("cannot reach peer {to}: {trouble}"),
         }
-        match (lane, result.map(|proven| proven.channel)) {
+        match (lane, result.map(|proven| (proven.channel, proven.started))) {
             (Lane::Control, result) => self.messenger.handle_dialled(now, &self.registry, to, result, inputs),
-            (Lane::Data, Ok(channel)) => self.data.send(DataMail::Link(Box::new(channel), Some(to))),
+            (Lane::Data, Ok((channel, _))) => self.data.send(DataMail::Link(Box::new(channel), Some(to))),
             (Lane::Data, Err(_)) => self.data.send(DataMail::Input(DataInput::DialFailed(to))),
-            (Lane::Bulk, Ok(channel)) => self.data.send(DataMail::Bulk(Box::new(channel), Some(to))),
+            (Lane::Bulk, Ok((channel, _))) => self.data.send(DataMail::Bulk(Box::new(channel), Some(to))),
             (Lane::Bulk, Err(_)) => self.data.send(DataMail::Input(DataInput::BulkDialed(to, None))),
             (Lane::Operator, _) => unreachable!("only a command dials that lane"),
         }
@@ -209,7 +220,7 @@ impl Peers {
 
     fn handle_accepted(&mut self, from: SocketAddr, result: Result<Proven, Trouble>) {
         match result {
-            Ok(Proven { channel, lane, is_myself, checks_clients }) => {
+            Ok(Proven { channel, lane, is_myself, checks_clients, .. }) => {
                 if !is_myself && lane != Lane::Operator {
                     self.reception.handle_peer(checks_clients);
                 }

@@ -53,7 +53,9 @@ impl Broker {
         self.peers.flush(clock::moment());
         let soon = clock::moment() + Duration::from_millis(1);
         self.reactor.wait(earliest([Some(soon), self.peers.deadline()]), &mut Vec::new());
-        self.reactor.events().for_each(|(source, id, event)| self.peers.note(source, id, event));
+        self.reactor
+            .events()
+            .for_each(|(source, id, event)| self.peers.note(clock::moment(), source, id, event));
         self.peers.read(clock::moment(), &mut self.heard);
         self.data.wait(Some(Moment::START), &mut self.for_data);
     }

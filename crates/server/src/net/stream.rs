@@ -123,7 +123,7 @@ impl Stream {
     /// quarter of an hour. Linux counts the time of a closed window too, so the owner must [mind](Self::mind_window) that.
     pub fn give_up_after(&mut self, patience: Duration) -> io::Result<()> {
         self.patience = patience;
-        self.set_user_timeout(patience)
+        if self.had_closed_window { Ok(()) } else { self.set_user_timeout(patience) }
     }
 
     /// Gives a process that does not read, on a machine that does answer, longer than a silent machine.

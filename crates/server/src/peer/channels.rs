@@ -195,6 +195,11 @@ impl Channels {
         }
     }
 
+    /// See [`Stream::give_up_after`].
+    pub fn give_up_after(&mut self, patience: Duration) {
+        self.open.values_mut().for_each(|open| _ = open.channel.framed.stream.give_up_after(patience));
+    }
+
     /// Only queues the frame. One for a channel that has ended is dropped.
     pub fn send(&mut self, id: u64, frame: &Frame) {
         if let Some(channel) = self.activate(id) {

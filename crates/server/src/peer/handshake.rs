@@ -30,7 +30,7 @@ const CHECKS_CLIENTS: u8 = 2;
 const REJECTION: Tag = [0; TAG_BYTES];
 
 /// Which thread a connection is for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Lane {
     Control,
     Data,

@@ -17,6 +17,7 @@ use std::time::Duration;
 use bytes::{Buf, BufMut, Bytes};
 use rustc_hash::FxHashMap;
 use shoal_base::Moment;
+use shoal_base::failover::LONGEST_ROUND_TRIP;
 
 use super::Secret;
 use super::secret::{TAG_BYTES, Tag};
@@ -26,7 +27,8 @@ const LETTER: u8 = 0;
 const BOUNCE: u8 = 1;
 const LETTER_HEADER_BYTES: usize = 1 + 3 * 8;
 
-const REPOST_WITHIN: Duration = Duration::from_secs(1);
+/// No round trip can be measured before a bounce has been answered.
+const REPOST_WITHIN: Duration = LONGEST_ROUND_TRIP;
 const MAX_RECENT: usize = 2048;
 /// Beyond this, everyone is forgotten and a new session drawn, which keeps old letters out.
 const MAX_CORRESPONDENTS: usize = 16_384;

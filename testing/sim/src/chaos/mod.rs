@@ -119,6 +119,8 @@ fn draw_setup(seed: u64) -> Setup {
         place_of_deciders: dice.pick(&[Deciders::AtHome, Deciders::Away, Deciders::Wandering]),
         decider_delay: dice.pick(&[ms(0), ms(1), ms(5), ms(20)]),
         costly_requests: 0.02,
+        trips_to_connect: dice.pick(&[3, 5]),
+        input_cost: micros(dice.pick(&[0, 0, 20, 200])),
     }
 }
 

@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use shoal_base::failover::SLOW_NETWORK;
 use shoal_base::{BrokerId, LeaderEpoch, PartitionId};
 use shoal_metadata::{BrokerState, Image, LogDisk, Partition, Replica, ReplicaState};
 use shoal_node::quorum::Situation;
@@ -201,8 +202,9 @@ impl World {
     /// The well brokers, less as few as must go for the rest to reach each other.
     fn core(&self) -> Vec<BrokerId> {
         let weather = self.network.weather;
-        let is_fair =
-            weather.loss <= 0.05 && weather.latency + weather.straggle.mul_f64(weather.straggling) <= ms(50);
+        let is_fair = weather.loss <= 0.05
+            && 2 * weather.latency <= SLOW_NETWORK
+            && weather.straggle.mul_f64(weather.straggling) <= ms(50);
         let mut core: Vec<_> = self.brokers().filter(|&broker| is_fair && self.is_well(broker)).collect();
         loop {
             let cuts = |broker| core.iter().filter(|&&other| !self.network.joins(broker, other)).count();
@@ -226,7 +228,6 @@ impl World {
         self.process(broker).is_some_and(runs)
             && machine.metadata_lag.is_zero()
             && self.now >= self.hears_the_past_until(broker)
-            && machine.starvation.is_none()
             && machine.devices.iter().all(|device| device.is_well())
     }
 

@@ -18,6 +18,7 @@ use super::clock::Clock;
 use super::deciders::DeciderThread;
 use super::drives::{Device, Job};
 use super::network::{Cargo, address_of};
+use super::peer_port::PeerPort;
 use super::turns::Thread;
 use super::uplink::Uplink;
 use super::{Cue, Drive, Floating, Plane, Starvation, World};
@@ -70,6 +71,7 @@ pub struct Process {
     pub(super) control_inbox: Vec<ControlInput>,
     /// Of a turn that has not ended yet.
     pub(super) control_outbox: Option<Vec<ControlOutput>>,
+    pub(super) peer_port: PeerPort,
     pub(super) data_inbox: Vec<DataInput>,
     pub clients: Clients,
     /// Those that keep a connection to it for control messages, and so hear when it dies.
@@ -173,6 +175,7 @@ impl World {
                     saw_failing_disk,
                     control_inbox: Vec::new(),
                     control_outbox: None,
+                    peer_port: PeerPort::default(),
                     data_inbox: Vec::new(),
                     clients,
                     callers: BTreeMap::new(),

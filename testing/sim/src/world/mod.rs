@@ -12,6 +12,7 @@ mod machine;
 mod network;
 mod object_store;
 mod operator;
+mod peer_port;
 mod ports;
 mod starvation;
 mod streams;
@@ -60,6 +61,11 @@ pub struct Setup {
     pub racks: usize,
     /// One way, at most, while nothing is wrong.
     pub network_delay: Duration,
+    /// The round trips of a new connection between brokers: three, or five with TLS. With none, control messages need no
+    /// connection, and a link takes one round trip and no turn of a control thread.
+    pub trips_to_connect: u32,
+    /// What a control thread's turn takes for each of its inputs.
+    pub input_cost: Duration,
     /// Of one job, at most, while nothing is wrong.
     pub disk_delay: Duration,
     /// Tiny ones make a few dozen records reach segments, checkpoints and cold reads.
@@ -99,6 +105,8 @@ impl Setup {
             brokers,
             racks: 3,
             network_delay: ms(1) / 2,
+            trips_to_connect: 0,
+            input_cost: Duration::ZERO,
             disk_delay: ms(2),
             storage: Limits::tiny(),
             lowered: Lowered::new(),
@@ -146,6 +154,8 @@ enum Event {
     /// The first segment on its way to this socket is due.
     Segment(Socket),
     DialTimeout(Socket),
+    /// The first broker's patience with its control connection to the second is over.
+    Unacknowledged(BrokerId, BrokerId),
     DiskJob(BrokerId, u64),
     AddressJob(addresses::Step),
     LateMessage(BrokerId, Box<(shoal_base::Sender, shoal_base::TransactionMessage)>),
@@ -251,6 +261,7 @@ impl World {
                 Event::Packet(packet) => self.deliver_packet(packet),
                 Event::Segment(socket) => self.deliver_segments(socket),
                 Event::DialTimeout(socket) => self.give_up_dialling(socket),
+                Event::Unacknowledged(from, to) => self.give_up_on_messages(from, to),
                 Event::DiskJob(broker, job) => self.finish_job(broker, job),
                 Event::LateMessage(to, late) => self.deliver_late(to, *late),
                 Event::AddressJob(step) => self.advance_address_job(step),

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use shoal_base::{BrokerId, Incarnation};
 use shoal_node::{ControlInput, Knock};
 
+use super::peer_port::Shake;
 use super::{Event, World};
 use crate::dice::{micros, ms, secs};
 
@@ -38,6 +39,7 @@ pub enum Cut {
     LargePackets,
 }
 
+const RETRANSMISSION: Duration = ms(300);
 const SMALL_PACKET: usize = 1400;
 /// A stream that still hangs has tried again within this.
 const STILL_HANGS: Duration = ms(3500);
@@ -130,6 +132,9 @@ pub struct Packet {
 pub enum Cargo {
     Datagram(Bytes),
     Message(Incarnation, Bytes),
+    /// A message on a connection whose other end has gone.
+    Stray(Incarnation),
+    Shake(Shake),
     Knock(Incarnation),
     KnockAnswer(Incarnation, Knock),
     Disconnect(Incarnation),
@@ -173,11 +178,16 @@ impl World {
             }
             _ => {}
         }
+        let is_of_a_stream = matches!(cargo, Cargo::Shake(shake) if shake.trip > 1);
         if self.dice.chance(weather.loss + loss) {
-            return self.tally.add("network: packets lost", 1);
+            if !is_of_a_stream {
+                return self.tally.add("network: packets lost", 1);
+            }
+            lag += RETRANSMISSION;
         }
+        let may_repeat = !matches!(cargo, Cargo::Shake(_));
         let packet = Packet { from, to, cargo };
-        if self.dice.chance(weather.duplication) {
+        if may_repeat && self.dice.chance(weather.duplication) {
             self.tally.add("network: packets duplicated", 1);
             let delay = self.travel_time() + lag + self.dice.up_to(weather.straggle);
             self.after(delay, Event::Packet(packet.clone()));
@@ -208,6 +218,8 @@ impl World {
             if matches!(packet.cargo, Cargo::Message(..)) && self.dice.chance(0.5) {
                 let retry = self.dice.span(ms(200), secs(4));
                 self.after(retry, Event::Packet(packet));
+            } else if matches!(packet.cargo, Cargo::Shake(shake) if shake.trip > 1 && self.is_open(shake)) {
+                self.after(RETRANSMISSION, Event::Packet(packet));
             }
             return;
         }
@@ -217,7 +229,8 @@ impl World {
                 let answer = if process.is_some() { Knock::Accepted } else { Knock::Refused };
                 return self.send_packet(to, from, Cargo::KnockAnswer(asker, answer));
             }
-            (Cargo::Message(sender, _), None) => {
+            (Cargo::Shake(shake), _) => return self.deliver_shake(from, to, shake),
+            (Cargo::Message(sender, _), None) | (Cargo::Stray(sender), _) => {
                 return self.send_packet(to, from, Cargo::Disconnect(sender));
             }
             (Cargo::Message(sender, bytes), Some(process)) => {
@@ -231,6 +244,7 @@ impl World {
                 ControlInput::Knocked(address_of(from), knock)
             }
             (Cargo::Disconnect(caller), Some(process)) if process.incarnation == caller => {
+                self.note_reset(to, from);
                 ControlInput::Disconnected(address_of(from))
             }
             _ => return,

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use shoal_base::BrokerId;
+use shoal_base::failover::HANDSHAKE_TIMEOUT;
 use shoal_node::{ConnectionId, DataInput, LinkId, Tenant};
 
 use super::network::address_of;
@@ -76,12 +77,13 @@ impl World {
         }
     }
 
-    pub(super) fn dial(&mut self, from: BrokerId, to: BrokerId, is_bulk: bool) {
+    pub(super) fn open_link(&mut self, from: BrokerId, to: BrokerId, is_bulk: bool) {
         let socket = self.open_stream(Some(from), to, Owner::Dialler(address_of(to)));
         for end in [socket, socket.other()] {
             self.streams.end(end).expect("it has just been opened").is_bulk = is_bulk;
         }
-        self.after(DIAL_TIMEOUT, Event::DialTimeout(socket));
+        let patience = if self.setup.trips_to_connect == 0 { DIAL_TIMEOUT } else { HANDSHAKE_TIMEOUT };
+        self.after(patience, Event::DialTimeout(socket));
     }
 
     pub(super) fn give_up_dialling(&mut self, socket: Socket) {
@@ -150,7 +152,9 @@ impl World {
     fn accept(&mut self, socket: Socket, host: BrokerId, from: Option<BrokerId>) {
         let (owner, input) = match (self.process(host), from) {
             // The kernel takes the connection, but the handshake needs the process.
-            (Some(process), Some(_)) if process.control_thread.paused => return,
+            (Some(process), Some(_)) if process.control_thread.paused && self.setup.trips_to_connect == 0 => {
+                return;
+            }
             (Some(_), Some(_)) => {
                 self.send_segment(socket, Segment::Accepted);
                 if let Some(end) = self.streams.end(socket).filter(|end| end.is_bulk) {
@@ -174,6 +178,6 @@ impl World {
     }
 }
 
-fn dial_failure(address: SocketAddr, is_bulk: bool) -> DataInput {
+pub(super) fn dial_failure(address: SocketAddr, is_bulk: bool) -> DataInput {
     if is_bulk { DataInput::BulkDialed(address, None) } else { DataInput::DialFailed(address) }
 }

@@ -135,12 +135,15 @@ impl World {
 
     fn control_turn(&mut self, broker: BrokerId) {
         let (now, starvation) = (self.machine(broker).clock.read(self.now), self.machine(broker).starvation);
+        let input_cost = self.setup.input_cost;
         let Some(process) = self.process_mut(broker) else { return };
         if let Some(outputs) = process.control_outbox.take() {
             return self.end_control_turn(broker, outputs, true);
         }
-        let (had_input, mut outputs) = (!process.control_inbox.is_empty(), Vec::new());
-        let reading = starvation.map(|it| it.of_reading(&process.control_inbox));
+        let inputs = process.control_inbox.len() + process.peer_port.begin_turn();
+        let (had_input, mut outputs) = (inputs > 0, Vec::new());
+        let reading = starvation.map(|it| it.of_reading(&process.control_inbox)).unwrap_or_default();
+        let reading = reading + input_cost * inputs as u32;
         process.control_inbox.drain(..).for_each(|input| process.control.handle(now, input));
         process.control.poll(now, &mut outputs);
         let voters = process.control.status().voters.len();
@@ -148,10 +151,11 @@ impl World {
         self.check_metadata_of(broker);
         self.check_admissions();
 
-        let Some((starvation, reading)) = starvation.zip(reading) else {
+        if starvation.is_none() && reading.is_zero() {
             return self.end_control_turn(broker, outputs, had_input);
-        };
-        let ends = self.now + micros(1) + reading + starvation.of_writing(&outputs, &mut self.dice);
+        }
+        let writing = starvation.map(|it| it.of_writing(&outputs, &mut self.dice)).unwrap_or_default();
+        let ends = self.now + micros(1) + reading + writing;
         let Some(process) = self.process_mut(broker) else { return };
         (process.control_outbox, process.control_thread.asleep_until) = (Some(outputs), ends);
         self.turn_by(broker, Plane::Control, ends);
@@ -169,9 +173,7 @@ impl World {
                 ControlOutput::Datagram(to, bytes) => {
                     self.send_packet(broker, broker_at(to), Cargo::Datagram(bytes))
                 }
-                ControlOutput::Message(to, bytes) => {
-                    self.send_packet(broker, broker_at(to), Cargo::Message(run, bytes))
-                }
+                ControlOutput::Message(to, bytes) => self.send_message(broker, broker_at(to), bytes),
                 ControlOutput::Knock(to) => self.send_packet(broker, broker_at(to), Cargo::Knock(run)),
                 ControlOutput::Disk(job) => self.submit_job(broker, Work::Metadata(job)),
                 ControlOutput::Tickle { server, clients } => {
@@ -189,6 +191,8 @@ impl World {
                 ControlOutput::Exit(outcome) => exit = exit.or(Some(outcome)),
             }
         }
+        self.serve_peer_port(broker);
+        let deadline = earliest([deadline, self.process(broker).and_then(|it| it.peer_port.deadline())]);
         match exit {
             Some(outcome) => self.exit(broker, outcome),
             None => self.sleep_until(broker, Plane::Control, deadline, had_input),

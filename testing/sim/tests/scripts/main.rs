@@ -47,6 +47,7 @@ mod replicas;
 mod restores;
 mod revocations;
 mod slow_brokers;
+mod slow_networks;
 mod slowest_waits;
 mod stalls;
 mod starvation;

@@ -60,6 +60,7 @@ pub const MISHAPS: &[Mishap] = mishaps![
     1 "connections reset" reset_connections,
     3 "loss, delay and duplication" bad_weather,
     1 "slow link" slow_link,
+    1 "slow network" slow_network,
     2 "metadata delayed" delay_metadata,
     1 "clock rate" skew_clock,
     3 "wall clock jump" jump_clock,
@@ -116,6 +117,7 @@ pub const LINGERING: &[Mishap] = mishaps![
     9 "metadata withheld from a leader that is not the controller, for long" withhold_from_a_leader,
     3 "stutter, for long" stutter,
     2 "slow link, for long" slow_link,
+    8 "slow network, for long" slow_network,
     6 "cut by direction, protocol or size, for long" firewall,
 ];
 

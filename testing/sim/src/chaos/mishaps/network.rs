@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use shoal_base::BrokerId;
+use shoal_base::failover::SLOW_NETWORK;
 
 use super::Blow;
 use crate::{BadLink, Cut, Weather, ms, secs};
@@ -13,6 +14,14 @@ impl Blow {
         self.sim.set_uplink(self.victim, BadLink { delay, loss, bytes_per_second: None });
         self.hold().await;
         self.sim.set_uplink(self.victim, BadLink::default());
+    }
+
+    /// Round trips between all brokers, up to the longest at which the promises of time hold.
+    pub(super) async fn slow_network(&mut self) {
+        let slow = BadLink { delay: self.dice.span(ms(50), SLOW_NETWORK) / 2, ..BadLink::default() };
+        self.sim.brokers().into_iter().for_each(|broker| self.sim.set_uplink(broker, slow));
+        self.hold().await;
+        self.sim.brokers().into_iter().for_each(|broker| self.sim.set_uplink(broker, BadLink::default()));
     }
 
     pub(super) async fn isolate(&mut self) {

@@ -1,0 +1,46 @@
+//! What a slow network adds to every wait for a peer.
+//!
+//! The fixed waits suit a quick network, where all of this is zero. `membership` measures it, and the rest of a broker is told.
+
+use std::time::Duration;
+
+use crate::failover::{LONGEST_ROUND_TRIP, TRIPS_TO_CONNECT};
+
+/// The fixed waits have room for a round trip of this length.
+const QUICK: Duration = Duration::from_millis(10);
+/// And for a spike of this length.
+const SMALL_SPIKE: Duration = Duration::from_millis(50);
+/// The first spike looks just like a failure. A network that is not quick has queues, and those come to hold so many times more.
+const TIMES_THE_USUAL: u32 = 20;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct RoundTrip {
+    /// For pacing: a repeat that comes sooner only adds to the load.
+    pub usual: Duration,
+    /// For patience: the network alone can explain so much silence.
+    pub longest: Duration,
+}
+
+impl RoundTrip {
+    /// From a typical round trip, and the longest of late.
+    pub fn of(typical: Duration, spike: Duration) -> Self {
+        let usual = typical.saturating_sub(QUICK).min(LONGEST_ROUND_TRIP);
+        let longest = (usual * TIMES_THE_USUAL).max(spike.saturating_sub(SMALL_SPIKE) * 2);
+        Self { usual, longest: longest.min(LONGEST_ROUND_TRIP) }
+    }
+
+    /// For peers that are far away, and give no reason to expect spikes.
+    pub fn steady(typical: Duration) -> Self {
+        let Self { usual, longest } = Self::of(typical, Duration::ZERO);
+        Self { usual, longest: longest.min(2 * usual) }
+    }
+
+    pub fn max(self, other: Self) -> Self {
+        Self { usual: self.usual.max(other.usual), longest: self.longest.max(other.longest) }
+    }
+
+    /// What a question and its answer take if they need a new connection.
+    pub fn with_connecting(self) -> Duration {
+        self.longest.max(self.usual * (TRIPS_TO_CONNECT + 1))
+    }
+}

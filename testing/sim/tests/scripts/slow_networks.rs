@@ -1,0 +1,163 @@
+//! A slow network costs time, and nothing else. Every connection here takes the five round trips of TLS.
+
+use std::time::Duration;
+
+use shoal_base::BrokerId;
+use shoal_metadata::EventKind;
+use shoal_sim::{BadLink, NewTopic, Setup, Sim, Task, TopicPartition, ms, script, secs};
+use shoal_storage::Limits;
+
+use crate::calm::is_whole;
+use crate::cast::FAILOVER;
+
+/// A restarted broker needs three connections in a row, before it can begin to catch up.
+const WHOLE_AGAIN: Duration = secs(60);
+
+fn with_tls(brokers: usize, seed: u64) -> Setup {
+    Setup {
+        seed,
+        trips_to_connect: 5,
+        input_cost: ms(1) / 50,
+        storage: Limits::default(),
+        ..Setup::of(brokers)
+    }
+}
+
+async fn keep_writing(sim: &Sim) -> (Vec<TopicPartition>, Vec<Task>) {
+    let topic = NewTopic { name: "t".into(), partitions: 9, copies: 3, config: Vec::new() };
+    let partitions = sim.create_topic(&topic).await;
+    let mut writers = Vec::new();
+    for partition in &partitions {
+        let mut producer = sim.producer(partition).await;
+        writers.push(sim.spawn(async move |sim| {
+            loop {
+                producer.write().await;
+                sim.sleep(ms(200)).await;
+            }
+        }));
+    }
+    (partitions, writers)
+}
+
+/// Only the ways between brokers are slow, and only after the cluster has been idle for long enough to close connections.
+fn on_slow_networks(story: impl AsyncFn(&Sim, &[TopicPartition]) + Copy + 'static) {
+    for (seed, (brokers, round_trip)) in
+        (0..).zip([(3, 250), (9, 250), (3, 550), (9, 550), (3, 1000), (9, 1000), (12, 1000)])
+    {
+        script(with_tls(brokers, seed), async move |sim| {
+            println!("{brokers} brokers, and {round_trip} ms");
+            sim.sleep(secs(125)).await;
+            let (partitions, writers) = keep_writing(sim).await;
+            let slow = BadLink { delay: ms(round_trip) / 2, ..BadLink::default() };
+            sim.brokers().into_iter().for_each(|broker| sim.set_uplink(broker, slow));
+            sim.expect_throughout(secs(10), "every copy stays in sync", || is_whole(sim)).await;
+            story(sim, &partitions).await;
+            let is_well =
+                || is_whole(sim) && sim.image().brokers().all(|it| !it.health.broker_state.is_sidelined());
+            sim.expect(WHOLE_AGAIN, "the cluster is whole again", is_well).await;
+            writers.into_iter().for_each(|task| sim.cancel(task));
+        });
+    }
+}
+
+/// Each partition commits two more records in time, and meanwhile nobody is told to take over.
+async fn expect_writes(sim: &Sim, partitions: &[TopicPartition], within: Duration) {
+    let committed = |partition: &TopicPartition| partition_ends(sim, partition).max().unwrap_or(0);
+    let (began, before) = (sim.now(), Vec::from_iter(partitions.iter().map(committed)));
+    sim.expect(within, "every partition takes writes", || {
+        let mut running = sim.brokers().into_iter().filter(|&it| sim.is_up(it));
+        assert_eq!(running.find_map(|it| sim.waiting_at(it).filter(|it| it.contains("--take-over"))), None);
+        partitions.iter().zip(&before).all(|(it, before)| {
+            committed(it) > before + 1 && sim.leader_of(it).is_some_and(|leader| sim.is_up(leader))
+        })
+    })
+    .await;
+    println!("FIGURES writes after {:.1?}", sim.now() - began);
+}
+
+fn partition_ends(sim: &Sim, partition: &TopicPartition) -> impl Iterator<Item = i64> {
+    sim.brokers().into_iter().filter_map(move |it| Some(sim.log_of(it, partition)?.committed))
+}
+
+async fn lose_and_return(sim: &Sim, partitions: &[TopicPartition], lost: &[BrokerId]) {
+    lost.iter().for_each(|&broker| sim.cut_power(broker));
+    expect_writes(sim, partitions, FAILOVER).await;
+    lost.iter().for_each(|&broker| sim.start(broker));
+}
+
+#[test]
+fn the_controllers_rack_is_lost_and_returns() {
+    on_slow_networks(async |sim, partitions| {
+        lose_and_return(sim, partitions, &sim.rack_of(sim.controller().unwrap())).await
+    });
+}
+
+#[test]
+fn the_controllers_machine_is_lost_and_returns() {
+    on_slow_networks(async |sim, partitions| {
+        lose_and_return(sim, partitions, &[sim.controller().unwrap()]).await
+    });
+}
+
+#[test]
+fn another_machine_is_lost_and_returns() {
+    on_slow_networks(async |sim, partitions| {
+        let others = sim.all_but(&[sim.controller().unwrap()]);
+        lose_and_return(sim, partitions, &others[others.len() - 1..]).await
+    });
+}
+
+#[test]
+fn a_restarted_broker_is_linked_again() {
+    on_slow_networks(async |sim, partitions| {
+        let broker = sim.all_but(&[sim.controller().unwrap()])[0];
+        sim.crash(broker);
+        sim.start(broker);
+        expect_writes(sim, partitions, FAILOVER).await;
+        sim.expect(FAILOVER, "it has left the ISRs", || !is_whole(sim)).await;
+    });
+}
+
+#[test]
+fn a_cut_of_five_seconds_between_all_brokers_is_mended() {
+    on_slow_networks(async |sim, partitions| {
+        let all = sim.brokers();
+        sim.cut(&all, &all);
+        sim.sleep(secs(5)).await;
+        sim.repair(&all, &all);
+        expect_writes(sim, partitions, FAILOVER).await;
+    });
+}
+
+fn elections(sim: &Sim) -> usize {
+    sim.image().events().filter(|event| event.kind == EventKind::Election).count()
+}
+
+/// Each machine's own delay is drawn anew four times a second. Round trips have a median of 60 ms and a p99 of 900.
+#[test]
+fn a_long_tail_of_round_trips_causes_no_election_and_costs_no_copy() {
+    for (seed, brokers) in (0..).zip([3, 6, 9, 9]) {
+        script(with_tls(brokers, seed), async move |sim| {
+            let (_, mut tasks) = keep_writing(sim).await;
+            let delay_by =
+                |sim: &Sim, broker, delay| sim.set_uplink(broker, BadLink { delay, ..BadLink::default() });
+            sim.brokers().into_iter().for_each(|broker| delay_by(sim, broker, ms(30)));
+            sim.sleep(secs(15)).await;
+            let epochs = || Vec::from_iter(sim.image().partitions().map(|(_, it)| it.epoch));
+            let before = (elections(sim), epochs());
+            tasks.push(sim.spawn(async move |sim| {
+                loop {
+                    sim.sleep(ms(250) / brokers as u32).await;
+                    // Twelve draws add up to a normal one.
+                    let normal = sim.roll(|dice| (0..12).map(|_| dice.between(0, 1000)).sum::<u64>()) as f64
+                        / 1000.0
+                        - 6.0;
+                    delay_by(&sim, sim.any_broker(), ms(22).mul_f64((1.41 * normal).exp()).min(ms(1100)));
+                }
+            }));
+            let is_calm = || is_whole(sim) && (elections(sim), epochs()) == before;
+            sim.expect_throughout(secs(90), "nothing happens", is_calm).await;
+            tasks.into_iter().for_each(|task| sim.cancel(task));
+        });
+    }
+}
