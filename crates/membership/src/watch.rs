@@ -35,7 +35,9 @@ pub struct Watch {
     /// When we sent the latest of the pings that it has answered.
     pub answered_up_to: Moment,
     pinged: Option<Moment>,
-    /// When it last answered after its kernel had. Earlier pings have waited for its process.
+    /// When its kernel first accepted a knock, since the last pong.
+    accepted_at: Option<Moment>,
+    /// When it last answered well after its kernel had. Earlier pings have waited for its process.
     woke: Moment,
     answer: Option<Answer>,
     doubt: Option<Suspicion>,
@@ -106,6 +108,7 @@ impl Watch {
             search: None,
             answered_up_to: Moment::START,
             pinged: None,
+            accepted_at: None,
             woke: Moment::START,
             answer: None,
             doubt: None,
@@ -162,7 +165,8 @@ impl Watch {
     ) -> bool {
         self.answered_up_to = self.answered_up_to.max(pinged);
         let doubt = self.doubt.take_if(|doubt| doubt.hinted.is_none() || pinged >= doubt.opened);
-        if doubt.as_ref().is_some_and(|doubt| doubt.accepted > 0) {
+        let was_stalled = doubt.as_ref().is_some_and(|doubt| doubt.accepted > 0);
+        if self.accepted_at.take().is_some_and(|at| now - at >= 2 * BEAT) {
             self.woke = now;
         }
         let lapsed = doubt.is_some_and(|doubt| now - doubt.since > STALL_OF_NOTE + longest_trip);
@@ -179,11 +183,12 @@ impl Watch {
             well_since: before.filter(|_| stayed_well).map_or(now, |it| it.well_since),
         });
         // A stalled process answers all its queued pings at once.
-        pinged >= self.woke && is_due(before.map(|it| it.at), BEAT / 2, now)
+        !was_stalled && pinged >= self.woke && is_due(before.map(|it| it.at), BEAT / 2, now)
     }
 
-    pub fn handle_knock(&mut self, knock: Knock) {
+    pub fn handle_knock(&mut self, now: Moment, knock: Knock) {
         if let Some(doubt) = self.doubt.as_mut().filter(|doubt| doubt.knocked.is_some()) {
+            self.accepted_at = self.accepted_at.or((knock == Knock::Accepted).then_some(now));
             doubt.ignored = None;
             doubt.refused = knock == Knock::Refused;
             doubt.accepted += u32::from(knock == Knock::Accepted);

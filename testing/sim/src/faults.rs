@@ -116,6 +116,16 @@ impl Sim {
         self.world().machine_mut(broker).starvation = starvation;
     }
 
+    /// All that the broker sends to other brokers takes this much longer.
+    pub fn set_distance(&self, broker: BrokerId, delay: Duration) {
+        self.world().network.distances[broker.0 as usize] = delay;
+    }
+
+    pub fn set_round_trip(&self, round_trip: Duration) {
+        info!("* round trips between brokers take {round_trip:?} more");
+        self.world().network.distances.fill(round_trip / 2);
+    }
+
     pub fn set_uplink(&self, broker: BrokerId, fault: BadLink) {
         info!("* b{broker} sends through a {fault:?}");
         self.world().machine_mut(broker).uplink.fault = fault;
@@ -488,6 +498,7 @@ impl Sim {
     /// Undoes every fault, and starts every broker that is down, stopping, or has seen a sync fail. Wall clocks
     /// stay as wrong as they are, unless there is only one, or so many are behind that right timestamps may be refused.
     pub fn heal(&self) {
+        self.world().network.distances.fill(Duration::ZERO);
         let all = self.brokers();
         info!("* everything is healed");
         self.heal_store();

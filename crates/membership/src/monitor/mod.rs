@@ -198,7 +198,7 @@ impl FailureMonitor {
 
     pub fn handle_knock(&mut self, now: Moment, address: SocketAddr, knock: Knock) {
         for watch in self.watches.values_mut().filter(|watch| watch.broker.address == address) {
-            watch.handle_knock(knock);
+            watch.handle_knock(now, knock);
             self.next_review = now;
         }
     }

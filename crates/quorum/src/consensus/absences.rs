@@ -8,7 +8,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use shoal_base::failover::CONTROLLER_SILENCE;
+use shoal_base::failover::{CONTROLLER_SILENCE, NEW_LEADER, SLOW_NETWORK};
 use shoal_base::{BrokerId, Moment, earliest};
 use shoal_metadata::Absence;
 
@@ -21,6 +21,8 @@ use crate::store::Lsn;
 
 /// Voters that make way for a slow ballot would otherwise take each other for absent.
 const ATTEND_EVERY: Duration = Duration::from_millis(300);
+/// A first ping takes two round trips.
+const FIRST_PONGS_WITHIN: Duration = SLOW_NETWORK.saturating_mul(2).saturating_add(Duration::from_millis(500));
 
 #[derive(Default)]
 pub struct Absences {
@@ -197,7 +199,7 @@ impl Consensus {
         if is_whole && !elects(&[]) && elects(&missing) { seen } else { Vec::new() }
     }
 
-    /// Nobody should be told to give up voters that are up, or whose connections may still be on their way.
+    /// Nobody should be told to take over from voters that are up, or whose connections may still be on their way.
     fn awaited_connections(&self, now: Moment, missing: &[BrokerId]) -> Option<String> {
         let is_unheard = |id: &BrokerId| {
             self.peers.get(id).is_none_or(|it| now - it.heard >= self.silence_of_the_absent())
@@ -211,8 +213,8 @@ impl Consensus {
             ));
         }
         let sought_for = self.absences.seeking_since.map_or(Duration::ZERO, |since| now - since);
-        (sought_for < self.round_trip().with_connecting())
-            .then(|| format!("voters {} to answer over a slow network", listed(missing)))
+        (sought_for < NEW_LEADER.min(8 * self.round_trip().longest) || now - self.started < FIRST_PONGS_WITHIN)
+            .then(|| format!("voters {} to answer", listed(missing)))
     }
 
     /// Why this voter sees no election succeed. `None` if enough voters answer.
@@ -232,10 +234,10 @@ impl Consensus {
                 those(|it| it.is_emptied),
             ));
         }
-        if let Some(awaited) = self.awaited_connections(now, &missing) {
+        let can_go_on = self.can_elect(&missing, &votes);
+        if let Some(awaited) = self.awaited_connections(now, &missing).filter(|_| !can_go_on) {
             return Some(awaited);
         }
-        let can_go_on = self.can_elect(&missing, &votes);
         let why = if votes.len() < majority_of(self.voters.len()) {
             format!("only {} of {} voters answer", votes.len(), self.voters.len())
         } else if (Electorate { anchors: &Anchors::None, ..self.electorate(&gone) }).can_elect(&votes) {

@@ -45,6 +45,7 @@ const LATELY: Duration = Duration::from_millis(400);
 
 pub struct Consensus {
     me: Sender,
+    started: Moment,
     raft: Raft<Log>,
     /// As of the last entry applied, like the anchors.
     voters: Vec<BrokerId>,
@@ -106,6 +107,7 @@ impl Consensus {
         let Stored { state, log, hard_state, past, had_later_voters, has_copied_files } = stored;
         let mut consensus = Self {
             me,
+            started: now,
             raft: learning::instance(me.id, log, hard_state),
             voters: Vec::new(),
             on_probation: state.on_probation,

@@ -52,6 +52,8 @@ pub enum Traffic {
 
 pub struct Network {
     pub weather: Weather,
+    /// By sender: added to all that goes to another broker. Clients are near every broker.
+    pub distances: Vec<Duration>,
     /// By sender, then receiver.
     cuts: Vec<Vec<Option<Cut>>>,
     /// When a stream from the one to the other last hung at a cut.
@@ -64,6 +66,7 @@ impl Network {
     pub fn new(brokers: usize) -> Self {
         Self {
             weather: Weather::default(),
+            distances: vec![Duration::ZERO; brokers],
             cuts: vec![vec![None; brokers]; brokers],
             hung_at: BTreeMap::new(),
             lagging: BTreeMap::new(),
@@ -163,6 +166,7 @@ impl World {
     pub(super) fn send_packet(&mut self, from: BrokerId, to: BrokerId, cargo: Cargo) {
         let weather = self.network.weather;
         let (mut lag, loss) = self.machines[from.0 as usize].uplink.pass_packet(self.now);
+        lag += self.network.distances[from.0 as usize];
         match &cargo {
             Cargo::Datagram(bytes) => self.fingerprint.write(bytes),
             Cargo::Message(_, bytes) => {

@@ -174,6 +174,8 @@ impl World {
         let lost = self.dice.chance(self.network.weather.loss + loss);
         let arrival = self.now + delay + self.travel_time() + FIRST_RETRANSMISSION * u32::from(lost);
         let Some(far) = self.streams.end(from.other()) else { return };
+        let distance = host.filter(|_| far.host.is_some()).map(|it| self.network.distances[it.0 as usize]);
+        let arrival = arrival + distance.unwrap_or_default();
         far.coming.push_back((arrival, segment));
         if far.coming.len() == 1 {
             self.await_segment(from.other(), host, arrival);

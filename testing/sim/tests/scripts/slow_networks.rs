@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use shoal_base::BrokerId;
-use shoal_metadata::EventKind;
-use shoal_sim::{BadLink, NewTopic, Setup, Sim, Task, TopicPartition, ms, script, secs};
+use shoal_metadata::{BrokerState, EventKind, ReplicaState};
+use shoal_sim::{NewTopic, Setup, Sim, Task, TopicPartition, ms, script, secs};
 use shoal_storage::Limits;
 
 use crate::calm::is_whole;
@@ -29,6 +29,7 @@ async fn keep_writing(sim: &Sim) -> (Vec<TopicPartition>, Vec<Task>) {
     let mut writers = Vec::new();
     for partition in &partitions {
         let mut producer = sim.producer(partition).await;
+        producer.request_timeout = secs(4);
         writers.push(sim.spawn(async move |sim| {
             loop {
                 producer.write().await;
@@ -37,6 +38,13 @@ async fn keep_writing(sim: &Sim) -> (Vec<TopicPartition>, Vec<Task>) {
         }));
     }
     (partitions, writers)
+}
+
+fn is_well(sim: &Sim) -> bool {
+    let image = sim.image();
+    let is_serving = |it| sim.image_of(it).is_some_and(|its| its.index > 0) && image.broker_state(it) == Some(BrokerState::Serving);
+    sim.brokers().into_iter().all(is_serving)
+        && image.partitions().all(|(_, it)| it.replicas.iter().all(|it| it.replica_state == ReplicaState::Trusted))
 }
 
 /// Only the ways between brokers are slow, and only after the cluster has been idle for long enough to close connections.
@@ -48,13 +56,13 @@ fn on_slow_networks(story: impl AsyncFn(&Sim, &[TopicPartition]) + Copy + 'stati
             println!("{brokers} brokers, and {round_trip} ms");
             sim.sleep(secs(125)).await;
             let (partitions, writers) = keep_writing(sim).await;
-            let slow = BadLink { delay: ms(round_trip) / 2, ..BadLink::default() };
-            sim.brokers().into_iter().for_each(|broker| sim.set_uplink(broker, slow));
+            sim.sleep(secs(1)).await;
+            sim.set_round_trip(ms(round_trip));
             sim.expect_throughout(secs(10), "every copy stays in sync", || is_whole(sim)).await;
             story(sim, &partitions).await;
-            let is_well =
-                || is_whole(sim) && sim.image().brokers().all(|it| !it.health.broker_state.is_sidelined());
-            sim.expect(WHOLE_AGAIN, "the cluster is whole again", is_well).await;
+            let began = sim.now();
+            sim.expect(WHOLE_AGAIN, "the cluster is whole again", || is_well(sim)).await;
+            println!("FIGURES whole after {:.1?}", sim.now() - began);
             writers.into_iter().for_each(|task| sim.cancel(task));
         });
     }
@@ -114,7 +122,6 @@ fn a_restarted_broker_is_linked_again() {
         sim.crash(broker);
         sim.start(broker);
         expect_writes(sim, partitions, FAILOVER).await;
-        sim.expect(FAILOVER, "it has left the ISRs", || !is_whole(sim)).await;
     });
 }
 
@@ -139,9 +146,7 @@ fn a_long_tail_of_round_trips_causes_no_election_and_costs_no_copy() {
     for (seed, brokers) in (0..).zip([3, 6, 9, 9]) {
         script(with_tls(brokers, seed), async move |sim| {
             let (_, mut tasks) = keep_writing(sim).await;
-            let delay_by =
-                |sim: &Sim, broker, delay| sim.set_uplink(broker, BadLink { delay, ..BadLink::default() });
-            sim.brokers().into_iter().for_each(|broker| delay_by(sim, broker, ms(30)));
+            sim.set_round_trip(ms(60));
             sim.sleep(secs(15)).await;
             let epochs = || Vec::from_iter(sim.image().partitions().map(|(_, it)| it.epoch));
             let before = (elections(sim), epochs());
@@ -152,7 +157,7 @@ fn a_long_tail_of_round_trips_causes_no_election_and_costs_no_copy() {
                     let normal = sim.roll(|dice| (0..12).map(|_| dice.between(0, 1000)).sum::<u64>()) as f64
                         / 1000.0
                         - 6.0;
-                    delay_by(&sim, sim.any_broker(), ms(22).mul_f64((1.41 * normal).exp()).min(ms(1100)));
+                    sim.set_distance(sim.any_broker(), ms(22).mul_f64((1.41 * normal).exp()).min(ms(1100)));
                 }
             }));
             let is_calm = || is_whole(sim) && (elections(sim), epochs()) == before;

@@ -18,10 +18,9 @@ impl Blow {
 
     /// Round trips between all brokers, up to the longest at which the promises of time hold.
     pub(super) async fn slow_network(&mut self) {
-        let slow = BadLink { delay: self.dice.span(ms(50), SLOW_NETWORK) / 2, ..BadLink::default() };
-        self.sim.brokers().into_iter().for_each(|broker| self.sim.set_uplink(broker, slow));
+        self.sim.set_round_trip(self.dice.span(ms(50), SLOW_NETWORK));
         self.hold().await;
-        self.sim.brokers().into_iter().for_each(|broker| self.sim.set_uplink(broker, BadLink::default()));
+        self.sim.set_round_trip(Duration::ZERO);
     }
 
     pub(super) async fn isolate(&mut self) {
