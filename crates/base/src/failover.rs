@@ -47,6 +47,9 @@ pub const LOST_FOR_GOOD: Duration = after(NEW_LEADER, 1000);
 /// A follower this far behind does not keep up. A leader also allows this long for dropping one.
 pub const SLOW: Duration = Duration::from_millis(250);
 
+/// A shorter silence is a hiccup. A longer one leaves a backlog, and begins a broker's probation anew.
+pub const STALL_OF_NOTE: Duration = Duration::from_millis(500);
+
 /// The longest usual round trip at which the promises of time hold.
 pub const SLOW_NETWORK: Duration = Duration::from_secs(1);
 /// The most that spikes add to a wait.

@@ -12,6 +12,7 @@ const QUICK: Duration = Duration::from_millis(10);
 const SMALL_SPIKE: Duration = Duration::from_millis(50);
 /// The first spike looks just like a failure. A network that is not quick has queues, and those come to hold so many times more.
 const TIMES_THE_USUAL: u32 = 20;
+const TIMES_FOR_A_RACK: u32 = 6;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct RoundTrip {
@@ -19,24 +20,35 @@ pub struct RoundTrip {
     pub usual: Duration,
     /// For patience: the network alone can explain so much silence.
     pub longest: Duration,
+    /// The part of that which has been seen, and is not merely expected.
+    pub spike: Duration,
 }
 
 impl RoundTrip {
     /// From a typical round trip, and the longest of late.
     pub fn of(typical: Duration, spike: Duration) -> Self {
         let usual = typical.saturating_sub(QUICK).min(LONGEST_ROUND_TRIP);
-        let longest = (usual * TIMES_THE_USUAL).max(spike.saturating_sub(SMALL_SPIKE) * 2);
-        Self { usual, longest: longest.min(LONGEST_ROUND_TRIP) }
+        let spike = (spike.saturating_sub(SMALL_SPIKE) * 2).min(LONGEST_ROUND_TRIP);
+        Self { usual, longest: (usual * TIMES_THE_USUAL).clamp(spike, LONGEST_ROUND_TRIP), spike }
     }
 
     /// For peers that are far away, and give no reason to expect spikes.
     pub fn steady(typical: Duration) -> Self {
-        let Self { usual, longest } = Self::of(typical, Duration::ZERO);
-        Self { usual, longest: longest.min(2 * usual) }
+        let Self { usual, longest, spike } = Self::of(typical, Duration::ZERO);
+        Self { usual, longest: longest.min(2 * usual), spike }
     }
 
     pub fn max(self, other: Self) -> Self {
-        Self { usual: self.usual.max(other.usual), longest: self.longest.max(other.longest) }
+        Self {
+            usual: self.usual.max(other.usual),
+            longest: self.longest.max(other.longest),
+            spike: self.spike.max(other.spike),
+        }
+    }
+
+    /// How much silence of a whole rack the network can explain. A spike at all of its machines at once is seldom the first.
+    pub fn of_a_rack(self) -> Duration {
+        (self.usual * TIMES_FOR_A_RACK).clamp(self.spike, self.longest)
     }
 
     /// What a question and its answer take if they need a new connection.

@@ -44,6 +44,8 @@ use std::collections::BTreeMap;
 
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
+use std::time::Duration;
+
 use shoal_base::{BrokerId, HealthReport, Moment, Now, Sender, Verdict, earliest};
 use shoal_metadata::{
     Acl, Admin, AgeClock, FencingToken, Image, Record, Refusal, Request, UsageReport, words,
@@ -171,6 +173,13 @@ impl Controller {
     ) {
         if self.parts.health.hear(now.at, image, voters, from, report) {
             self.parts.resignations.hear_lost(now.at, from.id, &report.peers.lost);
+        }
+    }
+
+    /// When brokers last fell silent, and for how long. They are looked at only while some broker is late.
+    pub fn handle_stalls(&mut self, now: Now, stalls: impl Iterator<Item = (BrokerId, (Moment, Duration))>) {
+        if self.parts.health.deadline().is_some_and(|at| at <= now.at) {
+            stalls.for_each(|(id, (began, lasted))| self.parts.health.hear_of_stall(id, began, lasted));
         }
     }
 

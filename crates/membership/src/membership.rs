@@ -205,6 +205,11 @@ impl Membership {
         self.monitor.as_ref().map_or_else(|| self.round_trip(), FailureMonitor::round_trip_of_votes)
     }
 
+    /// At a voter: when each live broker last fell silent, and for how long.
+    pub fn last_stalls(&self, now: Moment) -> impl Iterator<Item = (BrokerId, (Moment, Duration))> {
+        self.monitor.iter().flat_map(move |monitor| monitor.last_stalls(now))
+    }
+
     /// At a voter: has this broker just answered a ping?
     pub fn has_heard(&self, now: Moment, id: BrokerId) -> bool {
         self.monitor.as_ref().is_some_and(|monitor| monitor.has_heard(now, id))

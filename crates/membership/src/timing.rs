@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use shoal_base::Moment;
-pub use shoal_base::failover::{DARK_MACHINE, FENCE_OVERDUE, LONG_WAIT, LONG_WAIT_IF_STARVED, STALL};
+pub use shoal_base::failover::{
+    DARK_MACHINE, FENCE_OVERDUE, LONG_WAIT, LONG_WAIT_IF_STARVED, STALL, STALL_OF_NOTE,
+};
 
 pub const fn ms(millis: u64) -> Duration {
     Duration::from_millis(millis)
@@ -17,9 +19,6 @@ pub const LATE_WORD_LASTS: Duration = ms(4000);
 
 /// Fewer ignored knocks than this could be packet loss in front of a stalled process.
 pub const KNOCKS_TO_BE_SURE: u32 = 6;
-
-/// A broker that has been silent for this long begins its probation anew.
-pub const STALL_OF_NOTE: Duration = ms(500);
 
 /// A restarted broker's registration does all that a fence would, so it gets time for one.
 pub const TIME_TO_REGISTER: Duration = ms(1500);

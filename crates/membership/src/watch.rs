@@ -39,6 +39,8 @@ pub struct Watch {
     accepted_at: Option<Moment>,
     /// When it last answered well after its kernel had. Earlier pings have waited for its process.
     woke: Moment,
+    /// When its last silence of note began, and for how long it lasted.
+    last_stall: Option<(Moment, Duration)>,
     answer: Option<Answer>,
     doubt: Option<Suspicion>,
     /// When other monitors began to doubt it, and when they last said so.
@@ -110,6 +112,7 @@ impl Watch {
             pinged: None,
             accepted_at: None,
             woke: Moment::START,
+            last_stall: None,
             answer: None,
             doubt: None,
             rumour: None,
@@ -164,6 +167,7 @@ impl Watch {
         longest_trip: Duration,
     ) -> bool {
         self.answered_up_to = self.answered_up_to.max(pinged);
+        self.last_stall = self.last_stall(now);
         let doubt = self.doubt.take_if(|doubt| doubt.hinted.is_none() || pinged >= doubt.opened);
         let was_stalled = doubt.as_ref().is_some_and(|doubt| doubt.accepted > 0);
         if self.accepted_at.take().is_some_and(|at| now - at >= 2 * BEAT) {
@@ -267,7 +271,7 @@ impl Watch {
             None if doubt.refused => FOLLOW_UP * 2,
             None => ms(2) * (1 << doubt.accepted.min(9)),
         };
-        let is_overdue = doubt.hinted.is_some() || now - doubt.since >= pace.patience;
+        let is_overdue = doubt.hinted.is_some() || now - doubt.opened >= pace.patience;
         let is_time = is_overdue && is_due(doubt.knocked, gap.max(pace.least_gap), now);
         if is_time {
             doubt.knocked = Some(now);
@@ -302,6 +306,12 @@ impl Watch {
 
     pub fn silence(&self, now: Moment) -> Duration {
         self.doubt.as_ref().map_or(Duration::ZERO, |doubt| now - doubt.since)
+    }
+
+    /// It may still be going on.
+    pub fn last_stall(&self, now: Moment) -> Option<(Moment, Duration)> {
+        let ongoing = self.doubt.as_ref().map(|doubt| (doubt.since, now - doubt.since));
+        ongoing.filter(|&(_, lasted)| lasted >= STALL_OF_NOTE).or(self.last_stall)
     }
 
     pub fn stall(&self) -> Option<Stall> {

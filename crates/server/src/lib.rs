@@ -20,6 +20,7 @@ mod error;
 mod events;
 mod floating;
 mod folder;
+mod health_check;
 mod listeners;
 mod log_throttle;
 mod mail;

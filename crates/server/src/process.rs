@@ -43,11 +43,21 @@ pub fn raise_open_file_limit() -> OpenFiles {
     OpenFiles(getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize))
 }
 
-/// Leaves this thread a third of the weight that the broker's others have. Only on Linux has each thread its own.
-pub fn lower_thread_priority() {
+/// Who gives way to whom when cores are short. The control thread goes first: it alone keeps the niceness of the process,
+/// so no privilege is needed.
+#[derive(Clone, Copy)]
+pub enum Priority {
+    /// Half of the control thread's weight.
+    Data = 3,
+    /// A third of that.
+    Background = 8,
+}
+
+/// The threads that this one starts inherit it. Only on Linux has each thread its own.
+pub fn lower_thread_priority(priority: Priority) {
     if cfg!(target_os = "linux")
         && let Ok(usual) = getpriority_process(Some(getpid()))
     {
-        _ = setpriority_process(None, usual + 5);
+        _ = setpriority_process(None, usual + priority as i32);
     }
 }

@@ -174,6 +174,7 @@ pub fn run(mut config: Config, observe: impl FnOnce(Probe) -> io::Result<()>) ->
     let may_be_refused = plane.awaits_raise() && plane.cluster().is_some() && !is_raised;
     let hold_writes = if may_be_refused { TIME_TO_MEET_OLDER_BROKERS } else { Duration::ZERO };
     let data_thread = move || {
+        process::lower_thread_priority(process::Priority::Data);
         thread::sleep(hold_writes);
         // The control thread goes on meanwhile, so a voter that waits here still votes.
         let storage = shoal_node::storage::Limits::default()

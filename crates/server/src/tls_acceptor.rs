@@ -17,7 +17,8 @@ use shoal_base::{Moment, Strangers, earliest};
 use shoal_node::line_of;
 
 use crate::certificates::Certificates;
-use crate::events::{Reactor, Source};
+use crate::events::{Mailbox, Reactor, Source};
+use crate::health_check::HealthCheck;
 use crate::log_throttle::LogThrottle;
 use crate::net::{Listener, Port, Stream};
 use crate::open_files::HANDED_OVER;
@@ -76,7 +77,7 @@ impl Lines {
 }
 
 pub struct TlsAcceptor {
-    reactor: Reactor<()>,
+    reactor: Reactor<HealthCheck>,
     listener: Listener,
     certificates: Certificates,
     /// Oldest first.
@@ -113,6 +114,10 @@ impl TlsAcceptor {
         })
     }
 
+    pub fn mailbox(&self) -> Mailbox<HealthCheck> {
+        self.reactor.mailbox()
+    }
+
     pub fn run(mut self, mut let_in: impl FnMut(Stream, SocketAddr, Permit)) {
         loop {
             if !self.may_hand_over() {
@@ -120,7 +125,8 @@ impl TlsAcceptor {
             }
             let oldest = self.waiting.values().next().map(|caller| caller.expires);
             let unheard = (!self.lines.order.is_empty()).then_some(Moment::START);
-            self.reactor.wait(earliest([oldest, unheard, self.listener.deadline()]), &mut Vec::new());
+            let mut health_checks = Vec::new();
+            self.reactor.wait(earliest([oldest, unheard, self.listener.deadline()]), &mut health_checks);
             self.proofs.try_iter().for_each(|from| self.strangers.note_proof(from));
             self.note_events();
             self.shake_hands(&mut let_in);

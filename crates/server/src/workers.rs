@@ -54,7 +54,7 @@ impl Workers {
     pub fn of_low_priority(name: &'static str, max_threads: usize) -> Self {
         Self::with(name, max_threads, |thread, work| {
             let run = || {
-                process::lower_thread_priority();
+                process::lower_thread_priority(process::Priority::Background);
                 work();
             };
             thread.spawn(run).map(drop)

@@ -5,6 +5,8 @@ use std::time::Duration;
 
 use shoal_base::{BrokerId, HealthReport, Incarnation, Lag, LatePeer, Lateness, Moment, Stall};
 
+use super::respite::Respite;
+
 /// For how long a finding stands. Reports repeat it several times meanwhile.
 pub const FRESH: Duration = Duration::from_millis(500);
 /// Peers agree if their reports come this close together. Lost packets make each of them wait at a different moment.
@@ -46,6 +48,8 @@ pub struct Evidence {
     pub incarnation: Incarnation,
     /// When a report last came from it, or named it.
     pub updated_at: Moment,
+
+    pub respite: Respite,
 
     // By its own reports.
     serial: u64,
@@ -170,7 +174,9 @@ impl Evidence {
 
     /// `memory` is for how long a hiccup counts.
     pub fn matters(&self, now: Moment, memory: Duration) -> bool {
-        now - self.updated_at < RELAPSE_WITHIN || self.hiccup.within(now, memory).is_some()
+        now - self.updated_at < RELAPSE_WITHIN
+            || self.respite.lasts(now)
+            || self.hiccup.within(now, memory).is_some()
     }
 
     pub fn blame(&mut self) {

@@ -11,11 +11,12 @@
 //! | It acknowledges no write | 8 s | its followers are as ill | gives way to them (`resignation`) |
 //! | Its followers have no link to it | 4 s | no other leader would have one | gives way to them |
 //!
-//! The first five are only for speed, and draw on the [`budget`]. A lagging or demoted broker stays live, and each
+//! Neither a stall nor the backlog behind it demotes anybody for lateness (`respite`). The first five are only for speed, and draw on the [`budget`]. A lagging or demoted broker stays live, and each
 //! partition does without it if it can. So no number of demotions takes a partition's last leader or its second copy.
 
 mod duties;
 mod evidence;
+mod respite;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -28,6 +29,7 @@ use shoal_metadata::{Broker, BrokerState, Budget, Image};
 
 pub use self::duties::{can_elect_another, make_way_for_restarted, must_make_way};
 use self::evidence::{Evidence, FRESH, LATELY};
+use self::respite::Respite;
 use crate::brokers;
 use crate::budget::{self, Reaction};
 use crate::draft::Draft;
@@ -46,6 +48,8 @@ const STAYS_STALLED: Duration = LONG_WAIT;
 pub struct Health {
     evidence: BTreeMap<BrokerId, Evidence>,
     voters: Vec<BrokerId>,
+    /// For every broker, since any may have to feed the one that has stalled.
+    respite: Respite,
     /// `None` while all is well.
     review_at: Option<Moment>,
     leaders_reviewed_at: Moment,
@@ -53,7 +57,13 @@ pub struct Health {
 
 impl Health {
     pub fn new(now: Moment) -> Self {
-        Self { evidence: BTreeMap::new(), voters: Vec::new(), review_at: Some(now), leaders_reviewed_at: now }
+        Self {
+            evidence: BTreeMap::new(),
+            voters: Vec::new(),
+            respite: Respite::default(),
+            review_at: Some(now),
+            leaders_reviewed_at: now,
+        }
     }
 
     pub fn deadline(&self) -> Option<Moment> {
@@ -78,9 +88,23 @@ impl Health {
                 self.on(now, peer).hear_peer(now, from.id, report.peers.timed, word);
             }
         }
+        if let Some(stall) = report.stall.filter(|it| it.work.holds_up_writes()) {
+            self.hear_of_stall(
+                from.id,
+                Moment::START + (now - Moment::START).saturating_sub(stall.oldest_job),
+                stall.oldest_job,
+            );
+        }
         voters.clone_into(&mut self.voters);
         self.review_at = Some(now);
         true
+    }
+
+    pub fn hear_of_stall(&mut self, id: BrokerId, began: Moment, lasted: Duration) {
+        if let Some(evidence) = self.evidence.get_mut(&id) {
+            evidence.respite.hear(began, lasted, true);
+            self.respite.hear(began, lasted, false);
+        }
     }
 
     fn on(&mut self, now: Moment, broker: &Broker) -> &mut Evidence {
@@ -233,7 +257,11 @@ impl Health {
                         && is_long(lag)
                         && evidence.slow_for(now).is_some()
                         && evidence.troubled_for(now) >= Some(STAYS_TROUBLED);
-                    if (has_narrow_link || crawls || evidence.slow_for(now) >= Some(STAYS_SLOW))
+                    let is_slow = has_narrow_link || crawls || evidence.slow_for(now) >= Some(STAYS_SLOW);
+                    let has_respite = evidence.respite.lasts(now) || self.respite.lasts(now);
+                    mark!("controller: slowness after a stall demotes nobody", if is_slow && has_respite);
+                    if is_slow
+                        && !has_respite
                         && duties::would_demotion_help(draft, id)
                         && !is_swamped(draft, id)
                         && budget::spend(draft, Reaction::Demotion { is_controller: id == draft.history.me })

@@ -58,7 +58,7 @@ impl FailureMonitor {
         let racks = self.racks.values().filter(|_| settings.rack_shortcut);
         let racks = racks.filter(|rack| rack.members.iter().any(|id| may_judge(&&self.watches[id])));
         let racks = racks.filter_map(|rack| {
-            Some((rack.members[0], rack.grade(now, wait, self.network.longest, &self.watches)?))
+            Some((rack.members[0], rack.grade(now, wait, self.network.of_a_rack(), &self.watches)?))
         });
 
         let report = Report::new(now, brokers.collect(), racks.collect());

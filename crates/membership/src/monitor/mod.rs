@@ -21,7 +21,7 @@ use crate::machines::Machines;
 use crate::message::{Body, Grade, Outbox, Reading, Report};
 use crate::monitor_quorum::Testimony;
 use crate::rack::Rack;
-use crate::timing::{BEAT, LATE_WORD_LASTS, ms};
+use crate::timing::{BEAT, LATE_WORD_LASTS, STALL_OF_NOTE, ms};
 use crate::watch::{Pace, Watch};
 use crate::{Knock, Output};
 
@@ -57,6 +57,8 @@ pub struct FailureMonitor {
     reviewed: Moment,
     /// The end of our own last stall.
     woke: Moment,
+    /// When our last stall of note began, and for how long it lasted.
+    last_stall: Option<(Moment, Duration)>,
     blind_for: Duration,
     sighted_for: Duration,
     /// The slower clock: a majority of the voters have answered pings that we sent this late.
@@ -87,6 +89,7 @@ impl FailureMonitor {
             next_review: now,
             reviewed: now,
             woke: now,
+            last_stall: None,
             blind_for: Duration::ZERO,
             sighted_for: Duration::ZERO,
             horizon: now,
@@ -207,6 +210,12 @@ impl FailureMonitor {
         self.watches.get(&id).is_some_and(|watch| watch.has_been_well(now, time, self.network.longest))
     }
 
+    pub fn last_stalls(&self, now: Moment) -> impl Iterator<Item = (BrokerId, (Moment, Duration))> {
+        let live = self.watches.values().filter(|watch| watch.is_live());
+        let of_others = live.filter_map(move |watch| Some((watch.broker.id, watch.last_stall(now)?)));
+        of_others.chain(self.last_stall.map(|stall| (self.me.id, stall)))
+    }
+
     pub fn has_heard(&self, now: Moment, id: BrokerId) -> bool {
         self.watches.get(&id).and_then(Watch::answered).is_some_and(|at| now - at < self.fresh_for(id))
     }
@@ -242,10 +251,14 @@ impl FailureMonitor {
     }
 
     fn discount_blindness(&mut self, now: Moment) {
-        let elapsed = now - std::mem::replace(&mut self.reviewed, now);
+        let began = std::mem::replace(&mut self.reviewed, now);
+        let elapsed = now - began;
         let stalled = elapsed.saturating_sub(BEAT * 2);
         if !stalled.is_zero() {
             self.woke = now;
+        }
+        if elapsed >= STALL_OF_NOTE {
+            self.last_stall = Some((began, elapsed));
         }
         let blind = if self.is_in_touch(now) { stalled } else { elapsed };
         if !blind.is_zero() {

@@ -54,7 +54,11 @@ impl ControlPlane {
                     return self.outputs.push(ControlOutput::Exit(Err(reason)));
                 }
                 self.membership.handle_sign_of_life(from);
-                self.handle_letter(now, from, cluster, body);
+                if !(self.is_ours(cluster) && self.can_wait(&body)) {
+                    self.handle_letter(now, from, cluster, body);
+                } else if let Some((from, body)) = self.backlog.offer((from, body)) {
+                    self.handle_letter(now, from, cluster, body);
+                }
             }
             ControlInput::Knocked(address, knock) => {
                 if knock == Knock::Refused {
@@ -120,6 +124,18 @@ impl ControlPlane {
                 }
             }
             ControlInput::Terminate => self.lifecycle.terminate(now.at, self.round_trip),
+        }
+    }
+
+    /// No election, fence, registration or write depends on these, and their senders repeat them.
+    fn can_wait(&self, letter: &Letter) -> bool {
+        match letter {
+            Letter::Request(request) | Letter::Detour(_, request) => {
+                matches!(request, Request::ReadIndex(_) | Request::UrgentReadIndex(_))
+                    || request.is_routine(self.image())
+            }
+            Letter::Usage(_) => true,
+            _ => false,
         }
     }
 

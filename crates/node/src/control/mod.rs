@@ -3,6 +3,7 @@
 
 mod active_controller;
 mod addresses;
+mod backlog;
 mod chronicle;
 mod clock;
 mod detour;
@@ -36,6 +37,7 @@ use shoal_status::Sample;
 use self::active_controller::ActiveController;
 use self::addresses::Addresses;
 pub use self::addresses::{ADDRESS_JOB_LIMIT, ADDRESS_LEASE, AddressAction, AddressJob, MOST_ADDRESS_JOBS};
+use self::backlog::Backlog;
 use self::clock::Clock;
 use self::detour::Detour;
 use self::envelope::{ForwardedRequest, Letter};
@@ -98,6 +100,7 @@ pub struct ControlPlane {
     forwarded_requests: ForwardedRequests,
     revocations: Revocations,
     detour: Detour,
+    backlog: Backlog<(Sender, Letter)>,
     clock: Clock,
     age: AgeClock,
     /// Whether the data plane has had its first image.
@@ -150,6 +153,7 @@ impl ControlPlane {
             forwarded_requests: ForwardedRequests::default(),
             revocations: Revocations::default(),
             detour: Detour::default(),
+            backlog: Backlog::default(),
             clock: Clock::default(),
             serving: false,
             roster: (Vec::new(), None),
@@ -252,6 +256,10 @@ impl ControlPlane {
         self.membership.set_stall(stall);
         self.report_health(now, PeerHealth::default());
 
+        while let Some((from, letter)) = self.backlog.take() {
+            self.handle_letter(now, from, self.cluster(), letter);
+        }
+
         // Evidence, election, verdict and commit follow each other without a turn of the driver between.
         self.stirred = true;
         while std::mem::take(&mut self.stirred) {
@@ -283,12 +291,14 @@ impl ControlPlane {
             self.outputs.push(ControlOutput::HangUp);
         }
         self.complain_if_waiting(now.at);
+        self.backlog.end_turn();
         outputs.append(&mut self.outputs);
     }
 
     pub fn deadline(&self) -> Option<Moment> {
         earliest([
             self.quorum.deadline(),
+            self.backlog.deadline(),
             self.quorum.cluster().and_then(|_| self.membership.deadline()),
             self.active_controller
                 .as_ref()
@@ -563,6 +573,7 @@ impl ControlPlane {
         if self.membership.doubts_a_rack() {
             active_controller.expect_verdict(now, self.quorum.image());
         }
+        active_controller.controller.handle_stalls(now, self.membership.last_stalls(now.at));
         let could_propose = self.quorum.can_propose();
         let read_indexes = active_controller
             .read_indexes

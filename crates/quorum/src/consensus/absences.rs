@@ -22,7 +22,8 @@ use crate::store::Lsn;
 /// Voters that make way for a slow ballot would otherwise take each other for absent.
 const ATTEND_EVERY: Duration = Duration::from_millis(300);
 /// A first ping takes two round trips.
-const FIRST_PONGS_WITHIN: Duration = SLOW_NETWORK.saturating_mul(2).saturating_add(Duration::from_millis(500));
+const FIRST_PONGS_WITHIN: Duration =
+    SLOW_NETWORK.saturating_mul(2).saturating_add(Duration::from_millis(500));
 
 #[derive(Default)]
 pub struct Absences {
@@ -213,7 +214,8 @@ impl Consensus {
             ));
         }
         let sought_for = self.absences.seeking_since.map_or(Duration::ZERO, |since| now - since);
-        (sought_for < NEW_LEADER.min(8 * self.round_trip().longest) || now - self.started < FIRST_PONGS_WITHIN)
+        (sought_for < NEW_LEADER.min(8 * self.round_trip().longest)
+            || now - self.started < FIRST_PONGS_WITHIN)
             .then(|| format!("voters {} to answer", listed(missing)))
     }
 

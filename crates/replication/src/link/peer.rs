@@ -366,7 +366,8 @@ impl Peer {
     /// The silence may be older than the link, which must first have had the time to carry an answer.
     pub(super) fn dead_link(&self, clock: &Stopwatch) -> Option<LinkId> {
         let (link, trip) = (self.link.as_ref()?, clock.round_trip.longest);
-        let is_dead = self.silence(clock) > UNREACHABLE + trip && clock.since(link.since) > SILENCE_ON_TRIAL + trip;
+        let is_dead =
+            self.silence(clock) > UNREACHABLE + trip && clock.since(link.since) > SILENCE_ON_TRIAL + trip;
         is_dead.then_some(link.id)
     }
 

@@ -45,7 +45,7 @@ impl BulkConnections {
         let (reactor, mut channels) = (Reactor::new()?, Channels::new(shoal_node::LARGEST_FRAME));
         let (id, orders) = (channels.add(reactor.registry(), channel)?, reactor.mailbox());
         thread::Builder::new().name("bulk".into()).spawn(move || {
-            crate::process::lower_thread_priority();
+            crate::process::lower_thread_priority(crate::process::Priority::Background);
             serve(reactor, channels, id, &data_thread);
             data_thread.send(DataMail::Input(DataInput::LinkDown(link)));
         })?;

@@ -4,6 +4,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::mpsc::{self, Receiver, Sender};
 use std::task::{Wake, Waker};
 use std::thread::{self, Thread};
 use std::time::Duration;
@@ -15,6 +16,7 @@ use shoal_node::Deciding;
 use super::disk::WalLane;
 use crate::clock;
 use crate::events::Mailbox;
+use crate::health_check::HealthCheck;
 use crate::mail::DataMail;
 
 const WINDOW: Duration = Duration::from_millis(100);
@@ -54,6 +56,7 @@ fn count_for(cores: usize) -> usize {
 pub struct DeciderThreads {
     /// Those whose threads have yet to be started.
     unstarted: Vec<Deciding>,
+    started: Vec<(Thread, Sender<HealthCheck>)>,
     wal: Arc<WalLane>,
     data_thread: Mailbox<DataMail>,
     shared: Arc<Shared>,
@@ -86,7 +89,16 @@ impl Shared {
 impl DeciderThreads {
     pub fn new(deciding: Vec<Deciding>, wal: Arc<WalLane>, data_thread: Mailbox<DataMail>) -> Self {
         let (may_leave, shared, demand) = (deciding.len() > 1, Arc::default(), Demand::default());
-        Self { unstarted: deciding, wal, data_thread, shared, demand, may_leave, are_always_away: false }
+        Self {
+            unstarted: deciding,
+            started: Vec::new(),
+            wal,
+            data_thread,
+            shared,
+            demand,
+            may_leave,
+            are_always_away: false,
+        }
     }
 
     /// Whether the deciders should be away. To be called once a turn, and always by the same thread, whose CPU time it reads.
@@ -103,6 +115,13 @@ impl DeciderThreads {
         self.shared.note_front(began);
     }
 
+    pub fn pass(&self, health_check: &HealthCheck) {
+        for (thread, sender) in &self.started {
+            _ = sender.send(health_check.clone());
+            thread.unpark();
+        }
+    }
+
     pub fn set_pace(&self, pace: Duration) {
         self.shared.pace_micros.store(pace.as_micros() as u64, Ordering::Relaxed);
     }
@@ -112,12 +131,13 @@ impl DeciderThreads {
         while let Some(deciding) = self.unstarted.pop() {
             let (shared, data_thread) = (Arc::clone(&self.shared), self.data_thread.clone());
             let wal = Arc::clone(&self.wal);
-            let run = move || run(deciding, &shared, &wal, &data_thread);
-            if let Err(why) = thread::Builder::new().name("decider".into()).spawn(run) {
+            let (sender, health_checks) = mpsc::channel();
+            let run = move || run(deciding, &shared, &wal, &data_thread, &health_checks);
+            let handle = thread::Builder::new().name("decider".into()).spawn(run).inspect_err(|why| {
                 tracing::warn!("cannot start a thread, so one thread decides everything: {why}");
                 (self.may_leave, self.are_always_away) = (false, false);
-                return Err(why);
-            }
+            })?;
+            self.started.push((handle.thread().clone(), sender));
         }
         Ok(())
     }
@@ -136,7 +156,13 @@ impl Wake for Unpark {
 }
 
 /// While its decider is at home it sleeps, until the process ends.
-fn run(mut deciding: Deciding, shared: &Shared, wal: &Arc<WalLane>, data_thread: &Mailbox<DataMail>) {
+fn run(
+    mut deciding: Deciding,
+    shared: &Shared,
+    wal: &Arc<WalLane>,
+    data_thread: &Mailbox<DataMail>,
+    health_checks: &Receiver<HealthCheck>,
+) {
     crate::recycling::begin_on_this_thread();
     deciding.wake_with(Waker::from(Arc::new(Unpark(thread::current()))));
     let (mut cpu, mut published_at) = (Duration::ZERO, Moment::START);
@@ -151,6 +177,7 @@ fn run(mut deciding: Deciding, shared: &Shared, wal: &Arc<WalLane>, data_thread:
             data_thread.send(DataMail::Decided);
         }
         wal.start_next();
+        health_checks.try_iter().for_each(drop);
         if began - published_at >= PUBLISH_CPU_EVERY {
             let before = mem::replace(&mut cpu, clock::thread_cpu());
             shared.cpu_nanos.fetch_add((cpu - before).as_nanos() as u64, Ordering::Relaxed);

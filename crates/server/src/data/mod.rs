@@ -47,6 +47,7 @@ use self::parse_pool::ParsePool;
 use self::sync_watchdog::SyncWatchdog;
 use crate::certificates::Certificates;
 use crate::events::{Mailbox, Reactor, Source};
+use crate::health_check::HealthCheck;
 use crate::listeners::Terms;
 use crate::log_throttle::LogThrottle;
 use crate::mail::{ControlMail, DataMail};
@@ -90,6 +91,7 @@ pub struct DataLoop {
     scratch: Scratch,
     io_threads: IoThreads,
     deciders: DeciderThreads,
+    tls_acceptors: Vec<Mailbox<HealthCheck>>,
     stop_by: Option<Moment>,
     /// Of the next turn.
     deadline: Option<Moment>,
@@ -133,6 +135,7 @@ impl DataLoop {
             stopwatch: clock::Stopwatch::default(),
             links: Links::new(shoal_node::LARGEST_FRAME),
             scratch: Scratch::default(),
+            tls_acceptors: Vec::new(),
             stop_by: None,
             deadline: Some(Moment::START),
             turn_began: Moment::START,
@@ -377,6 +380,7 @@ impl DataLoop {
             }
             let (proofs, inside) = (self.clients.proofs(), self.reactor.mailbox());
             let tls_acceptor = TlsAcceptor::listen(port, certificates, proofs).map_err(trouble)?;
+            self.tls_acceptors.push(tls_acceptor.mailbox());
             let run = move || {
                 tls_acceptor
                     .run(|stream, from, permit| inside.send(DataMail::Client(stream, from, terms, permit)))
@@ -490,14 +494,17 @@ impl Host for DataLoop {
                 self.passwords
                     .run(move || done.send(DataMail::Input(DataInput::CheckedPassword(check.run()))));
             }
-            DataOutput::Control(word) => {
-                if let FromData::HealthCheck(_, load) = &word
-                    && let Some(busiest) = load.busiest.as_ref().filter(|_| self.busyness.is_due())
-                {
+            DataOutput::Control(FromData::HealthCheck(health, load)) => {
+                if let Some(busiest) = load.busiest.as_ref().filter(|_| self.busyness.is_due()) {
                     tracing::info!("this broker is busy: {busiest}");
                 }
-                self.control.send(ControlMail::Input(ControlInput::Data(word)));
+                let health_check =
+                    HealthCheck::new(FromData::HealthCheck(health, load), self.control.clone());
+                self.io_threads.pass(&health_check);
+                self.deciders.pass(&health_check);
+                self.tls_acceptors.iter().for_each(|it| it.send(health_check.clone()));
             }
+            DataOutput::Control(word) => self.control.send(ControlMail::Input(ControlInput::Data(word))),
         }
         Ok(())
     }

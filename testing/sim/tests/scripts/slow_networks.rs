@@ -4,11 +4,12 @@ use std::time::Duration;
 
 use shoal_base::BrokerId;
 use shoal_metadata::{BrokerState, EventKind, ReplicaState};
-use shoal_sim::{NewTopic, Setup, Sim, Task, TopicPartition, ms, script, secs};
+use shoal_sim::{BadLink, NewTopic, Setup, Sim, Task, TopicPartition, ms, script, secs};
 use shoal_storage::Limits;
 
-use crate::calm::is_whole;
+use crate::calm::{is_whole, pause};
 use crate::cast::FAILOVER;
+use crate::slow_brokers::{Load, leaders_moved};
 
 /// A restarted broker needs three connections in a row, before it can begin to catch up.
 const WHOLE_AGAIN: Duration = secs(60);
@@ -42,9 +43,14 @@ async fn keep_writing(sim: &Sim) -> (Vec<TopicPartition>, Vec<Task>) {
 
 fn is_well(sim: &Sim) -> bool {
     let image = sim.image();
-    let is_serving = |it| sim.image_of(it).is_some_and(|its| its.index > 0) && image.broker_state(it) == Some(BrokerState::Serving);
+    let is_serving = |it| {
+        sim.image_of(it).is_some_and(|its| its.index > 0)
+            && image.broker_state(it) == Some(BrokerState::Serving)
+    };
     sim.brokers().into_iter().all(is_serving)
-        && image.partitions().all(|(_, it)| it.replicas.iter().all(|it| it.replica_state == ReplicaState::Trusted))
+        && image
+            .partitions()
+            .all(|(_, it)| it.replicas.iter().all(|it| it.replica_state == ReplicaState::Trusted))
 }
 
 /// Only the ways between brokers are slow, and only after the cluster has been idle for long enough to close connections.
@@ -163,6 +169,30 @@ fn a_long_tail_of_round_trips_causes_no_election_and_costs_no_copy() {
             let is_calm = || is_whole(sim) && (elections(sim), epochs()) == before;
             sim.expect_throughout(secs(90), "nothing happens", is_calm).await;
             tasks.into_iter().for_each(|task| sim.cancel(task));
+        });
+    }
+}
+
+/// The backlog takes over twice as long as the stall, and fills the broker's link meanwhile.
+#[test]
+fn a_stall_at_seven_tenths_of_the_links_rate_moves_no_leader() {
+    for (seed, stall) in (0..).zip([2000, 2000, 1400, 900].map(ms)) {
+        script(with_tls(6, seed), async move |sim| {
+            let load = Load::placed(sim).await;
+            load.records.set(8);
+            sim.sleep(secs(3)).await;
+            let bytes_in = || sim.traffic_of(BrokerId(0)).bytes_in;
+            let before = bytes_in();
+            sim.sleep(secs(10)).await;
+            let rate = 2 * (bytes_in() - before) / 10;
+            let narrow = BadLink { bytes_per_second: Some(rate as u32 * 10 / 7), ..BadLink::default() };
+            sim.brokers().into_iter().for_each(|broker| sim.set_uplink(broker, narrow));
+            for victim in [BrokerId(5), sim.controller().unwrap()] {
+                sim.sleep(secs(5)).await;
+                pause(sim, victim, stall).await;
+                sim.expect_throughout(secs(15), "no leader moves", || leaders_moved(sim) == 0).await;
+            }
+            load.stop(sim);
         });
     }
 }

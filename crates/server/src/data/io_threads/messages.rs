@@ -6,6 +6,7 @@ use shoal_base::Frame;
 use shoal_node::{LinkId, clients};
 
 use crate::data::connection::Connection;
+use crate::health_check::HealthCheck;
 use crate::peer::{Arrival, Channel};
 
 #[derive(Default)]
@@ -14,6 +15,7 @@ pub struct Orders {
     pub links: Vec<LinkOrder>,
     /// For how long the thread may let work gather.
     pub pace: Duration,
+    pub health_check: Option<HealthCheck>,
 }
 
 /// They are carried out in order, so a recall comes after all that was sent before it.

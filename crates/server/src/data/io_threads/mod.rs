@@ -26,6 +26,7 @@ pub use self::thread::IoThread;
 use super::connection::Connection;
 use crate::clock;
 use crate::events::Mailbox;
+use crate::health_check::HealthCheck;
 use crate::mail::DataMail;
 
 /// Beyond this, the data thread is the limit.
@@ -139,17 +140,22 @@ impl IoThreads {
         self.threads[thread].1.links.push(order);
     }
 
+    pub fn pass(&mut self, health_check: &HealthCheck) {
+        self.threads.iter_mut().for_each(|(_, orders)| orders.health_check = Some(health_check.clone()));
+    }
+
     /// Sends this turn's orders, and returns to how many threads. `pace` is the data thread's own.
     pub fn send(&mut self, pace: Duration) -> usize {
         let mut sent = 0;
-        for (mailbox, Orders { clients, links, .. }) in &mut self.threads {
-            if !clients.is_empty() || !links.is_empty() {
+        for (mailbox, Orders { clients, links, health_check, .. }) in &mut self.threads {
+            if !clients.is_empty() || !links.is_empty() || health_check.is_some() {
+                sent += usize::from(!clients.is_empty() || !links.is_empty());
                 mailbox.send(Orders {
                     clients: clients.take(),
                     links: mem::take(links),
                     pace: pace_of_helpers(pace),
+                    health_check: health_check.take(),
                 });
-                sent += 1;
             }
         }
         sent

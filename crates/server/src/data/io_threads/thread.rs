@@ -75,6 +75,7 @@ impl IoThread {
         self.reactor.wait(deadline, &mut mail);
         let began = clock::moment();
         self.note_events(began);
+        let _until_the_turn_ends = Vec::from_iter(mail.iter_mut().filter_map(|it| it.health_check.take()));
         mail.into_iter().for_each(|orders| self.carry_out(began, orders));
 
         self.links.flush();
@@ -104,7 +105,7 @@ impl IoThread {
         }
     }
 
-    fn carry_out(&mut self, now: Moment, Orders { clients, links, pace }: Orders) {
+    fn carry_out(&mut self, now: Moment, Orders { clients, links, pace, .. }: Orders) {
         self.pace = pace;
         self.guests.carry_out(now, self.reactor.registry(), clients);
         for order in links {
