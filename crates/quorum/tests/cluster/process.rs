@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use shoal_base::{BrokerId, Moment, Now, Sender, earliest};
+use shoal_base::{BrokerId, Incarnation, Moment, Now, Sender, earliest};
 use shoal_metadata::{Endpoint, Record, Registration};
 use shoal_quorum::{Job, Output, Quorum};
 
@@ -17,7 +17,8 @@ pub struct Process {
     pub quorum: Quorum,
     pub job: Option<Job>,
     pub wake_at: Option<Moment>,
-    pub applicants: BTreeMap<BrokerId, Sender>,
+    /// Each with the run that it knew to be on record. As at a real controller, it replaces no other.
+    pub applicants: BTreeMap<BrokerId, (Sender, Option<Incarnation>)>,
     /// Proposed as one entry, with the name of its decision, as soon as this broker can.
     pub agenda: Option<(i64, Vec<Record>)>,
     /// Whom it last asked to register it, and when it asks again.
@@ -37,6 +38,10 @@ impl Process {
         self.quorum.image().is_current(self.me.id, self.me.incarnation)
     }
 
+    pub fn run_on_record(&self, id: BrokerId) -> Option<Incarnation> {
+        self.quorum.image().broker(id).map(|it| it.incarnation())
+    }
+
     /// It runs under another machine's id, which a real controller would not register.
     fn is_twin(&self) -> bool {
         self.me.address != address(self.me.id.0 as usize)
@@ -46,10 +51,12 @@ impl Process {
     pub fn poll(&mut self, now: Now, out: &mut Vec<Output>) -> Option<Sender> {
         self.quorum.poll(now, out);
         if self.quorum.can_propose() {
-            let image = self.quorum.image();
             let applicants = std::mem::take(&mut self.applicants).into_values();
-            let mut records: Vec<_> =
-                applicants.filter(|it| !image.is_current(it.id, it.incarnation)).map(registered).collect();
+            let image = self.quorum.image();
+            let applicants = applicants.filter(|&(it, replaces)| {
+                self.run_on_record(it.id) == replaces && replaces != Some(it.incarnation)
+            });
+            let mut records: Vec<_> = applicants.map(|(it, _)| registered(it)).collect();
             if let Some((name, more)) = self.agenda.take() {
                 records.push(decision(name, image));
                 records.extend(more);

@@ -60,7 +60,7 @@ pub struct Machine {
 
 pub enum Event {
     Message(Sender, Option<ClusterId>, Box<Site>, Vec<u8>),
-    Register(Sender),
+    Register(Sender, Option<Incarnation>),
     Lost(BrokerId),
     Refused(SocketAddr),
     Disk(Incarnation),
@@ -370,7 +370,9 @@ impl World {
                 Ok(message) => process.quorum.handle_message(now, from, cluster, message),
                 Err(_) => assert!(self.garbling > 0.0),
             },
-            Event::Register(applicant) => _ = process.applicants.insert(applicant.id, applicant),
+            Event::Register(applicant, replaces) => {
+                _ = process.applicants.insert(applicant.id, (applicant, replaces))
+            }
             Event::Lost(lost) => process.quorum.handle_lost(now, lost),
             Event::Refused(address) => process.quorum.handle_knock_refused(now, address),
             Event::Disk(run) if run == process.me.incarnation => {
@@ -399,7 +401,8 @@ impl World {
             self.schedule(at - now.at, n, Event::Wake(at));
         }
         if let Some(controller) = controller {
-            self.transmit(n, controller.address, || Event::Register(me));
+            let replaces = self.machines[n].process.as_ref().and_then(|it| it.run_on_record(me.id));
+            self.transmit(n, controller.address, || Event::Register(me, replaces));
         }
         for output in outputs {
             match output {
