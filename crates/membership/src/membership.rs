@@ -153,10 +153,7 @@ impl Membership {
                     self.replies.push((Way::Tcp, from.address, Body::UdpIsBlocked));
                 }
                 monitor.note_count(from, count);
-                if monitor.handle_pong(now.at, from, echo.at, stall) {
-                    self.network.sample(now.at, from.id, now.at - echo.at);
-                    self.network.sample_spike(now.at, from.id, now.at - echo.at);
-                }
+                monitor.handle_pong(now.at, from, echo.at, stall, &mut self.network);
                 if let Some(report) = report {
                     monitor.handle_report(now.at, from, echo.at, report);
                 }

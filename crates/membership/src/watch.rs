@@ -35,10 +35,8 @@ pub struct Watch {
     /// When we sent the latest of the pings that it has answered.
     pub answered_up_to: Moment,
     pinged: Option<Moment>,
-    /// When its kernel first accepted a knock, since the last pong.
-    accepted_at: Option<Moment>,
-    /// When it last answered well after its kernel had. Earlier pings have waited for its process.
-    woke: Moment,
+    /// When it last ended a silence that its kernel had not shared. Earlier pings may have waited for its process.
+    pub woke: Moment,
     /// When its last silence of note began, and for how long it lasted.
     last_stall: Option<(Moment, Duration)>,
     answer: Option<Answer>,
@@ -110,7 +108,6 @@ impl Watch {
             search: None,
             answered_up_to: Moment::START,
             pinged: None,
-            accepted_at: None,
             woke: Moment::START,
             last_stall: None,
             answer: None,
@@ -168,11 +165,12 @@ impl Watch {
     ) -> bool {
         self.answered_up_to = self.answered_up_to.max(pinged);
         self.last_stall = self.last_stall(now);
-        let doubt = self.doubt.take_if(|doubt| doubt.hinted.is_none() || pinged >= doubt.opened);
-        let was_stalled = doubt.as_ref().is_some_and(|doubt| doubt.accepted > 0);
-        if self.accepted_at.take().is_some_and(|at| now - at >= 2 * BEAT) {
+        let unanswered_for = self.doubt.as_ref().map_or(Duration::ZERO, |doubt| now - doubt.asked);
+        if unanswered_for > 2 * (BEAT + self.ignored_knocks(now).0) {
             self.woke = now;
         }
+        let doubt = self.doubt.take_if(|doubt| doubt.hinted.is_none() || pinged >= doubt.opened);
+        let was_stalled = doubt.as_ref().is_some_and(|doubt| doubt.accepted > 0);
         let lapsed = doubt.is_some_and(|doubt| now - doubt.since > STALL_OF_NOTE + longest_trip);
         let before = self.answer;
         let is_replaced = from != self.broker.incarnation;
@@ -187,12 +185,11 @@ impl Watch {
             well_since: before.filter(|_| stayed_well).map_or(now, |it| it.well_since),
         });
         // A stalled process answers all its queued pings at once.
-        !was_stalled && pinged >= self.woke && is_due(before.map(|it| it.at), BEAT / 2, now)
+        !was_stalled && is_due(before.map(|it| it.at), BEAT / 2, now)
     }
 
-    pub fn handle_knock(&mut self, now: Moment, knock: Knock) {
+    pub fn handle_knock(&mut self, knock: Knock) {
         if let Some(doubt) = self.doubt.as_mut().filter(|doubt| doubt.knocked.is_some()) {
-            self.accepted_at = self.accepted_at.or((knock == Knock::Accepted).then_some(now));
             doubt.ignored = None;
             doubt.refused = knock == Knock::Refused;
             doubt.accepted += u32::from(knock == Knock::Accepted);

@@ -105,7 +105,9 @@ impl FailureMonitor {
                     .is_some_and(|stall| stall.work.hinders_a_controller() && stall.lasted >= VOTER_STALLED);
                 // Raft has its own, shorter wait for a controller whose heartbeats have stopped too.
                 let stalled = if Some(id) == self.last_controller { LONG_WAIT } else { VOTER_STALLED };
+                let is_of_its_rack = |member| rack_of(&self.image, member) == rack_of(&self.image, id);
                 watch.is_refused()
+                    || self.report.rack_grade(is_of_its_rack) == Some(RackGrade::Dark)
                     || watch.silence(now) >= wait && ignored_for >= wait / 2 && knocks >= 2
                     || watch.silence(now) >= stalled + self.network.longest
                     || is_hindered && !self.is_stalled

@@ -21,6 +21,7 @@ use crate::machines::Machines;
 use crate::message::{Body, Grade, Outbox, Reading, Report};
 use crate::monitor_quorum::Testimony;
 use crate::rack::Rack;
+use crate::round_trip::Network;
 use crate::timing::{BEAT, LATE_WORD_LASTS, STALL_OF_NOTE, ms};
 use crate::watch::{Pace, Watch};
 use crate::{Knock, Output};
@@ -159,9 +160,15 @@ impl FailureMonitor {
         }
     }
 
-    /// Returns whether the pong measures the network's round trip.
-    pub fn handle_pong(&mut self, now: Moment, from: Sender, pinged: Moment, stall: Option<Stall>) -> bool {
-        let Some(watch) = self.watches.get_mut(&from.id) else { return false };
+    pub fn handle_pong(
+        &mut self,
+        now: Moment,
+        from: Sender,
+        pinged: Moment,
+        stall: Option<Stall>,
+        network: &mut Network,
+    ) {
+        let Some(watch) = self.watches.get_mut(&from.id) else { return };
         if watch.is_knocked_at() {
             self.next_review = now;
         }
@@ -173,7 +180,12 @@ impl FailureMonitor {
                 rack.round_trip.sample(now - pinged);
             }
         }
-        is_prompt && were_we_awake
+        if is_prompt && were_we_awake {
+            network.sample(now, from.id, now - pinged);
+            if pinged >= watch.woke {
+                network.sample_spike(now, from.id, now - pinged);
+            }
+        }
     }
 
     pub fn handle_report(&mut self, now: Moment, from: Sender, pinged: Moment, report: Report) {
@@ -201,7 +213,7 @@ impl FailureMonitor {
 
     pub fn handle_knock(&mut self, now: Moment, address: SocketAddr, knock: Knock) {
         for watch in self.watches.values_mut().filter(|watch| watch.broker.address == address) {
-            watch.handle_knock(now, knock);
+            watch.handle_knock(knock);
             self.next_review = now;
         }
     }
