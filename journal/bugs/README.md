@@ -3,9 +3,10 @@
 Each has a file that tells how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. A bug's kind is (A) lost data, (B) a wrong answer,
 (C) a crash or hang, (D) a security hole, or (E) another broken promise. What is left of each is under [Known issues](../../docs/known-issues.md).
 
-## Fixed (754)
+## Fixed (763)
 
 - **Lost data:** [a-seed-outvotes-a-survivor](a-seed-outvotes-a-survivor.md), [abandoned-request](abandoned-request.md),
+  [apply-deletes-records-that-the-file-keeps](apply-deletes-records-that-the-file-keeps.md),
   [backup-amid-a-restore-takes-the-place-of-the-whole-topic](backup-amid-a-restore-takes-the-place-of-the-whole-topic.md),
   [backup-deletes-input-whose-output-it-lacks](backup-deletes-input-whose-output-it-lacks.md), [backup-from-when-alone](backup-from-when-alone.md),
   [backup-inherits-a-damaged-object](backup-inherits-a-damaged-object.md), [backup-leaves-out-a-topic-in-silence](backup-leaves-out-a-topic-in-silence.md),
@@ -30,7 +31,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [crowd-is-dropped-not-held-back](crowd-is-dropped-not-held-back.md), [crowd-of-huge-writes-is-dropped](crowd-of-huge-writes-is-dropped.md),
   [cut-copy-keeps-its-holes](cut-copy-keeps-its-holes.md), [cut-off-retention](cut-off-retention.md), [damage-destroys-the-rest](damage-destroys-the-rest.md),
   [damage-outlives-its-record](damage-outlives-its-record.md), [damaged-single-copy](damaged-single-copy.md),
-  [deposed-controller-says-yes](deposed-controller-says-yes.md), [dispute-and-restart-end-doubt-of-leap](dispute-and-restart-end-doubt-of-leap.md),
+  [deletion-of-two-topics-takes-a-third](deletion-of-two-topics-takes-a-third.md), [deposed-controller-says-yes](deposed-controller-says-yes.md),
+  [dispute-and-restart-end-doubt-of-leap](dispute-and-restart-end-doubt-of-leap.md),
   [draining-frees-a-name-that-still-takes-writes](draining-frees-a-name-that-still-takes-writes.md),
   [drill-deletes-production-objects](drill-deletes-production-objects.md),
   [drill-in-containers-deletes-production-objects](drill-in-containers-deletes-production-objects.md), [drill-joins-production](drill-joins-production.md),
@@ -60,6 +62,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [last-second-cut-without-alarm](last-second-cut-without-alarm.md), [last-write-damaged](last-write-damaged.md), [late-mount](late-mount.md),
   [late-mount-hides-records](late-mount-hides-records.md), [late-request-compacts-a-promoted-copy](late-request-compacts-a-promoted-copy.md),
   [later-promotion-undoes-a-forced-ones-take-back](later-promotion-undoes-a-forced-ones-take-back.md),
+  [librdkafkas-broker-list-leads-to-another-cluster](librdkafkas-broker-list-leads-to-another-cluster.md),
   [librdkafkas-redone-transaction-is-lost](librdkafkas-redone-transaction-is-lost.md), [lingering-candidate](lingering-candidate.md),
   [listed-commits-skip-work-before-a-forced-promotion](listed-commits-skip-work-before-a-forced-promotion.md),
   [live-copy-is-not-asked](live-copy-is-not-asked.md), [lone-take-over](lone-take-over.md), [lone-voter-forks](lone-voter-forks.md),
@@ -136,7 +139,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [twin-unseats-live-broker](twin-unseats-live-broker.md), [twins-of-every-replica-free-a-name](twins-of-every-replica-free-a-name.md),
   [two-flipped-bits](two-flipped-bits.md), [two-histories-one-epoch](two-histories-one-epoch.md), [two-old-disks-outvote](two-old-disks-outvote.md),
   [undated-beside-old](undated-beside-old.md), [unlisted-topic-passes-for-deleted](unlisted-topic-passes-for-deleted.md),
-  [uploaded-records-are-given-up](uploaded-records-are-given-up.md), [yield-to-a-blank-copy](yield-to-a-blank-copy.md), [zeroed-journal](zeroed-journal.md).
+  [uploaded-records-are-given-up](uploaded-records-are-given-up.md), [yield-to-a-blank-copy](yield-to-a-blank-copy.md),
+  [zero-hours-of-retention-are-set-without-a-question](zero-hours-of-retention-are-set-without-a-question.md), [zeroed-journal](zeroed-journal.md).
 - **Wrong answers:** [abort-of-a-committed-transaction-succeeds](abort-of-a-committed-transaction-succeeds.md),
   [aborted-offsets-count-over-an-open-socket](aborted-offsets-count-over-an-open-socket.md),
   [adoption-after-a-purge-revives-aborted-records](adoption-after-a-purge-revives-aborted-records.md),
@@ -168,7 +172,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [early-promotion-has-no-noted-end](early-promotion-has-no-noted-end.md), [empty-answer-before-the-end](empty-answer-before-the-end.md),
   [empty-disk-is-listed-in-sync](empty-disk-is-listed-in-sync.md), [empty-last-batch](empty-last-batch.md), [epoch-ends-too-early](epoch-ends-too-early.md),
   [evicted-retry-stored-twice](evicted-retry-stored-twice.md), [eviction-without-evicting](eviction-without-evicting.md),
-  [expired-records-return](expired-records-return.md), [false-loss-alarms](false-loss-alarms.md), [false-truncation](false-truncation.md),
+  [expired-records-return](expired-records-return.md), [export-during-a-drain-raises-replication-factors](export-during-a-drain-raises-replication-factors.md),
+  [false-loss-alarms](false-loss-alarms.md), [false-truncation](false-truncation.md),
   [first-copy-of-a-compacted-topic-tears-a-transaction](first-copy-of-a-compacted-topic-tears-a-transaction.md),
   [first-cut-comes-before-an-old-copy-is-compared](first-cut-comes-before-an-old-copy-is-compared.md),
   [first-write-is-judged-by-an-unchecked-clock](first-write-is-judged-by-an-unchecked-clock.md), [floor-in-a-gap](floor-in-a-gap.md),
@@ -220,6 +225,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [own-epoch-ends-too-late](own-epoch-ends-too-late.md), [pattern-then-acl](pattern-then-acl.md), [policy-change](policy-change.md),
   [policy-change-brings-a-deleted-key-back](policy-change-brings-a-deleted-key-back.md), [positions-are-misread](positions-are-misread.md),
   [private-authority-shows-false-zeros](private-authority-shows-false-zeros.md),
+  [produce-writes-no-tombstone-for-a-windows-file](produce-writes-no-tombstone-for-a-windows-file.md),
   [promote-forgets-a-flaw-once-compaction-ends](promote-forgets-a-flaw-once-compaction-ends.md),
   [promote-keeps-a-commit-that-the-source-has-deleted](promote-keeps-a-commit-that-the-source-has-deleted.md),
   [promotion-overlooks-a-first-commit-at-kafka](promotion-overlooks-a-first-commit-at-kafka.md),
@@ -340,6 +346,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [why-refuses-for-a-partition-without-a-commit](why-refuses-for-a-partition-without-a-commit.md),
   [young-store-without-checkpoints-cannot-start](young-store-without-checkpoints-cannot-start.md).
 - **Security holes:** [acl-remove-takes-both](acl-remove-takes-both.md), [admin-answers-uncharged](admin-answers-uncharged.md),
+  [apply-that-waited-at-its-question-grants-what-no-file-does](apply-that-waited-at-its-question-grants-what-no-file-does.md),
   [audit-lines-are-lost](audit-lines-are-lost.md), [carriage-returns-hide-a-files-settings](carriage-returns-hide-a-files-settings.md),
   [certificates-cannot-be-revoked](certificates-cannot-be-revoked.md), [certificates-go-by-one-clock](certificates-go-by-one-clock.md),
   [config-value-forges-an-audit-line](config-value-forges-an-audit-line.md), [costly-chain](costly-chain.md), [crowd-lock-out](crowd-lock-out.md),
@@ -360,8 +367,9 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [quota-of-another](quota-of-another.md), [reader-demotes](reader-demotes.md), [revoked-admin](revoked-admin.md),
   [second-settings-file-is-not-read](second-settings-file-is-not-read.md),
   [second-whole-restore-brings-a-deleted-user-back](second-whole-restore-brings-a-deleted-user-back.md),
-  [standby-keeps-a-deleted-user](standby-keeps-a-deleted-user.md), [stranger-demotes](stranger-demotes.md),
-  [super-user-by-kafkas-name-is-bound](super-user-by-kafkas-name-is-bound.md), [withdrawn-last-key-goes-on-working](withdrawn-last-key-goes-on-working.md).
+  [standby-keeps-a-deleted-user](standby-keeps-a-deleted-user.md), [starred-deny-of-a-file-denies-nothing](starred-deny-of-a-file-denies-nothing.md),
+  [stranger-demotes](stranger-demotes.md), [super-user-by-kafkas-name-is-bound](super-user-by-kafkas-name-is-bound.md),
+  [withdrawn-last-key-goes-on-working](withdrawn-last-key-goes-on-working.md).
 - **Other broken promises:** [added-partitions-fail-a-send-of-kafkajs](added-partitions-fail-a-send-of-kafkajs.md),
   [advice-after-a-failed-login-leads-nowhere](advice-after-a-failed-login-leads-nowhere.md), [anchors-window](anchors-window.md),
   [backup-fails-if-a-topic-is-deleted](backup-fails-if-a-topic-is-deleted.md), [bad-lz4-block-stops-consumers](bad-lz4-block-stops-consumers.md),
@@ -370,6 +378,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [busy-log-starves-scrub](busy-log-starves-scrub.md), [busy-partition-never-catches-up](busy-partition-never-catches-up.md),
   [busy-standby-has-whole-transactions](busy-standby-has-whole-transactions.md), [candidate-helps-its-rival](candidate-helps-its-rival.md),
   [clean-stop-is-not-believed-of-a-moved-folder](clean-stop-is-not-believed-of-a-moved-folder.md), [closed-window-resets](closed-window-resets.md),
+  [command-config-changes-passwords-that-clients-take](command-config-changes-passwords-that-clients-take.md),
   [commit-stays-torn-below-the-minimum](commit-stays-torn-below-the-minimum.md), [compaction-never-fits](compaction-never-fits.md),
   [compaction-of-default-segments-never-fits](compaction-of-default-segments-never-fits.md),
   [copy-of-a-standby-of-kafka-fails](copy-of-a-standby-of-kafka-fails.md), [crash-beside-silent-voter](crash-beside-silent-voter.md),
@@ -483,8 +492,9 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [slow-crowd-stalls-a-quick-producer](slow-crowd-stalls-a-quick-producer.md), [sometimes-in-time](sometimes-in-time.md),
   [starved-failover-is-late](starved-failover-is-late.md), [unlisted-client-waits](unlisted-client-waits.md).
 
-## Tried without success (5)
+## Tried without success (6)
 
+- **Wrong answers:** [abandoned-commit](abandoned-commit.md).
 - **Crashes and hangs:** [concurrent-kafkajs-is-refused-for-good](concurrent-kafkajs-is-refused-for-good.md),
   [consumer-stands-still-after-a-whole-restart](consumer-stands-still-after-a-whole-restart.md),
   [only-the-last-broker-is-listed](only-the-last-broker-is-listed.md).
@@ -497,43 +507,53 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [refused-voter-cannot-stand-in](refused-voter-cannot-stand-in.md), [two-of-three-return-in-vain](two-of-three-return-in-vain.md),
   [wiped-plus-dead-stops](wiped-plus-dead-stops.md).
 
-## There was no time for these (100)
+## There was no time for these (120)
 
 - **Lost data:** [another-kafka-brokers-retention-empties-the-copy](another-kafka-brokers-retention-empties-the-copy.md),
-  [apply-deletes-records-that-the-file-keeps](apply-deletes-records-that-the-file-keeps.md),
-  [bad-job-takes-its-neighbours-along](bad-job-takes-its-neighbours-along.md),
+  [backup-prunes-the-last-copy-of-given-up-records](backup-prunes-the-last-copy-of-given-up-records.md),
+  [bad-job-takes-its-neighbours-along](bad-job-takes-its-neighbours-along.md), [claim-accepts-a-garbled-copy](claim-accepts-a-garbled-copy.md),
   [clone-on-the-same-machines-deletes-production-objects](clone-on-the-same-machines-deletes-production-objects.md),
-  [full-disks-tear-a-confirmed-commit](full-disks-tear-a-confirmed-commit.md),
+  [clone-with-its-memory-is-the-original](clone-with-its-memory-is-the-original.md),
+  [full-disks-tear-a-confirmed-commit](full-disks-tear-a-confirmed-commit.md), [given-up-change-undoes-a-later-one](given-up-change-undoes-a-later-one.md),
   [given-up-reset-of-a-share-group-undoes-a-later-one](given-up-reset-of-a-share-group-undoes-a-later-one.md),
   [join-through-a-balancer-forks-the-cluster](join-through-a-balancer-forks-the-cluster.md),
   [kafka-without-topic-ids-is-promoted-empty](kafka-without-topic-ids-is-promoted-empty.md),
   [late-abort-through-haproxy-tears-a-confirmed-commit](late-abort-through-haproxy-tears-a-confirmed-commit.md),
-  [librdkafkas-broker-list-leads-to-another-cluster](librdkafkas-broker-list-leads-to-another-cluster.md),
   [mirror-drains-its-stage-over-a-hole](mirror-drains-its-stage-over-a-hole.md), [overlapping-backups-leave-none](overlapping-backups-leave-none.md),
   [planned-promotion-expires-what-a-group-has-yet-to-read](planned-promotion-expires-what-a-group-has-yet-to-read.md),
+  [position-without-an-epoch-skips-new-records](position-without-an-epoch-skips-new-records.md),
   [rebuilt-copy-compacts-a-committed-record-away](rebuilt-copy-compacts-a-committed-record-away.md),
   [recovered-sources-old-retention-empties-the-standby](recovered-sources-old-retention-empties-the-standby.md),
   [rehearsed-topic-passes-for-whole](rehearsed-topic-passes-for-whole.md),
   [restart-ages-records-after-an-unsteady-clock](restart-ages-records-after-an-unsteady-clock.md),
+  [reverted-machine-stays-trusted](reverted-machine-stays-trusted.md), [rollback-unseen](rollback-unseen.md),
   [share-group-skips-new-records-of-a-tiered-topic](share-group-skips-new-records-of-a-tiered-topic.md),
   [stalled-leader-drops-a-dead-letter](stalled-leader-drops-a-dead-letter.md),
+  [stock-client-repeats-a-deletion-unnoticed](stock-client-repeats-a-deletion-unnoticed.md),
+  [store-on-record-is-removed-all-the-same](store-on-record-is-removed-all-the-same.md), [unseen-damage-is-a-second-disk](unseen-damage-is-a-second-disk.md),
   [user-who-may-not-read-a-queue-has-its-records-given-up](user-who-may-not-read-a-queue-has-its-records-given-up.md),
-  [waiting-dead-letters-are-dropped](waiting-dead-letters-are-dropped.md),
-  [zero-hours-of-retention-are-set-without-a-question](zero-hours-of-retention-are-set-without-a-question.md).
-- **Wrong answers:** [can-stop-page-says-yes-after-another-broker-has-stopped](can-stop-page-says-yes-after-another-broker-has-stopped.md),
+  [voters-go-back-beside-one-dead-machine](voters-go-back-beside-one-dead-machine.md), [waiting-dead-letters-are-dropped](waiting-dead-letters-are-dropped.md).
+- **Wrong answers:** [backup-amid-a-move-raises-the-replication-factor](backup-amid-a-move-raises-the-replication-factor.md),
+  [can-stop-page-says-yes-after-another-broker-has-stopped](can-stop-page-says-yes-after-another-broker-has-stopped.md),
   [copy-of-kafka-3-0-joins-two-topics](copy-of-kafka-3-0-joins-two-topics.md), [dead-letter-copies-a-deleted-record](dead-letter-copies-a-deleted-record.md),
   [dead-letter-is-dated-by-one-clock](dead-letter-is-dated-by-one-clock.md), [deleted-promoted-topic-comes-back](deleted-promoted-topic-comes-back.md),
+  [deleted-topic-rewinds-groups-of-later-topics](deleted-topic-rewinds-groups-of-later-topics.md),
   [deposed-leader-tells-too-small-a-share-lag](deposed-leader-tells-too-small-a-share-lag.md),
-  [export-during-a-drain-raises-replication-factors](export-during-a-drain-raises-replication-factors.md),
   [first-transaction-stops-a-far-standby](first-transaction-stops-a-far-standby.md),
   [forced-leader-commits-an-aborted-record](forced-leader-commits-an-aborted-record.md),
+  [garbled-upload-passes-for-a-rotten-object](garbled-upload-passes-for-a-rotten-object.md),
+  [history-lost-before-version-12](history-lost-before-version-12.md),
+  [kafka-python-describes-a-topic-without-its-configs](kafka-python-describes-a-topic-without-its-configs.md),
+  [kafka-python-lists-no-groups-of-a-broker-that-is-back](kafka-python-lists-no-groups-of-a-broker-that-is-back.md),
   [lag-leaves-out-an-added-partition](lag-leaves-out-an-added-partition.md),
-  [losses-read-calls-sound-records-damaged](losses-read-calls-sound-records-damaged.md),
+  [librdkafka-lists-some-groups-without-an-error](librdkafka-lists-some-groups-without-an-error.md),
+  [losses-read-calls-sound-records-damaged](losses-read-calls-sound-records-damaged.md), [new-epoch-stores-twice](new-epoch-stores-twice.md),
   [no-alert-fires-when-every-pod-is-gone](no-alert-fires-when-every-pod-is-gone.md),
-  [produce-writes-no-tombstone-for-a-windows-file](produce-writes-no-tombstone-for-a-windows-file.md),
   [promotion-vouches-for-what-the-standby-has-lost](promotion-vouches-for-what-the-standby-has-lost.md),
   [reopened-topic-passes-for-copied](reopened-topic-passes-for-copied.md), [saramas-aborted-write-is-committed](saramas-aborted-write-is-committed.md),
-  [steady-producers-of-the-brief-are-refused](steady-producers-of-the-brief-are-refused.md).
+  [steady-producers-of-the-brief-are-refused](steady-producers-of-the-brief-are-refused.md),
+  [timed-out-commit-of-librdkafka-undoes-a-later-one](timed-out-commit-of-librdkafka-undoes-a-later-one.md),
+  [unmet-drill-passes-for-a-forgotten-past](unmet-drill-passes-for-a-forgotten-past.md).
 - **Crashes and hangs:** [another-applications-group-stops-cuts](another-applications-group-stops-cuts.md),
   [backlog-becomes-a-storm-of-retries](backlog-becomes-a-storm-of-retries.md),
   [backup-never-ends-while-topics-are-deleted](backup-never-ends-while-topics-are-deleted.md),
@@ -554,40 +574,64 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [moved-coordinator-strands-librdkafka](moved-coordinator-strands-librdkafka.md), [no-controller-unexplained](no-controller-unexplained.md),
   [one-cut-link-stops-dead-letters](one-cut-link-stops-dead-letters.md), [probe-ends-consumers-of-kafkajs](probe-ends-consumers-of-kafkajs.md),
   [restarted-broker-is-never-linked](restarted-broker-is-never-linked.md), [resting-follower-keeps-writes-waiting](resting-follower-keeps-writes-waiting.md),
+  [restore-cannot-go-on-beside-a-topic-that-it-let-be-made](restore-cannot-go-on-beside-a-topic-that-it-let-be-made.md),
+  [restore-ends-a-quiet-idempotent-producer](restore-ends-a-quiet-idempotent-producer.md),
+  [restore-of-a-tiered-topic-fills-the-disks](restore-of-a-tiered-topic-fills-the-disks.md),
+  [share-group-with-an-old-name-stops-a-restore](share-group-with-an-old-name-stops-a-restore.md),
   [source-that-commits-by-interval-never-commits](source-that-commits-by-interval-never-commits.md),
   [static-member-and-rebalance-wait-for-each-other](static-member-and-rebalance-wait-for-each-other.md),
+  [static-member-that-restarts-amid-a-handover-orphans-partitions](static-member-that-restarts-amid-a-handover-orphans-partitions.md),
   [stuck-io-thread-goes-unnoticed](stuck-io-thread-goes-unnoticed.md), [stuck-thread-cannot-refuse](stuck-thread-cannot-refuse.md),
   [transactional-producer-hangs-behind-proxies](transactional-producer-hangs-behind-proxies.md).
-- **Security holes:** [apply-that-waited-at-its-question-grants-what-no-file-does](apply-that-waited-at-its-question-grants-what-no-file-does.md),
-  [audit-log-lacks-outcomes-and-denials-of-share-groups](audit-log-lacks-outcomes-and-denials-of-share-groups.md),
+- **Security holes:** [audit-log-lacks-outcomes-and-denials-of-share-groups](audit-log-lacks-outcomes-and-denials-of-share-groups.md),
   [dead-letters-reach-a-user-who-may-not-read-their-topic](dead-letters-reach-a-user-who-may-not-read-their-topic.md),
   [dead-letters-stall-their-broker](dead-letters-stall-their-broker.md), [group-configs-stop-changes-of-passwords](group-configs-stop-changes-of-passwords.md),
   [one-note-of-flaws-takes-gigabytes](one-note-of-flaws-takes-gigabytes.md),
   [share-fetch-gives-records-after-the-right-is-gone](share-fetch-gives-records-after-the-right-is-gone.md),
   [share-session-of-unknown-partitions-stalls-its-broker](share-session-of-unknown-partitions-stalls-its-broker.md),
-  [starred-deny-of-a-file-denies-nothing](starred-deny-of-a-file-denies-nothing.md), [user-of-one-group-stops-the-mirror](user-of-one-group-stops-the-mirror.md).
+  [user-of-one-group-stops-the-mirror](user-of-one-group-stops-the-mirror.md).
 - **Other broken promises:** [answered-deletion-bars-the-next](answered-deletion-bars-the-next.md), [broken-hook-stops-brokers](broken-hook-stops-brokers.md),
   [catching-up-buries-live-writes](catching-up-buries-live-writes.md),
   [clocks-that-were-always-behind-refuse-right-timestamps](clocks-that-were-always-behind-refuse-right-timestamps.md),
-  [command-config-changes-passwords-that-clients-take](command-config-changes-passwords-that-clients-take.md),
   [cut-off-broker-fails-new-producers-of-franz-go](cut-off-broker-fails-new-producers-of-franz-go.md),
   [deleted-topic-keeps-its-room-behind-one-small-segment](deleted-topic-keeps-its-room-behind-one-small-segment.md),
   [demoted-leader-returns-beside-a-fenced-follower](demoted-leader-returns-beside-a-fenced-follower.md),
   [erasure-misses-its-deadline-among-many-logs](erasure-misses-its-deadline-among-many-logs.md), [frozen-rack-loses-leaders](frozen-rack-loses-leaders.md),
   [innocent-connections-are-closed](innocent-connections-are-closed.md), [kafkajs-reads-across-racks](kafkajs-reads-across-racks.md),
   [long-tail-is-not-calm](long-tail-is-not-calm.md), [newcomer-waits-behind-a-flood](newcomer-waits-behind-a-flood.md),
+  [restless-producer-of-kafka-stops-cuts](restless-producer-of-kafka-stops-cuts.md),
+  [restore-beside-a-stopped-broker-keeps-one-replica](restore-beside-a-stopped-broker-keeps-one-replica.md),
   [slow-journal-costs-a-follower-its-place](slow-journal-costs-a-follower-its-place.md), [stall-of-two-seconds-demotes](stall-of-two-seconds-demotes.md),
   [stock-clients-wait-a-minute](stock-clients-wait-a-minute.md),
   [topic-replicas-pins-two-replicas-to-one-rack](topic-replicas-pins-two-replicas-to-one-rack.md),
   [topic-replicas-takes-back-a-leave-to-stop](topic-replicas-takes-back-a-leave-to-stop.md), [upload-outlasts-its-topic](upload-outlasts-its-topic.md).
 
-## No test shows these yet (7)
+## No test shows these yet (34)
 
-- **Crashes and hangs:** [groups-wait-long-under-repeated-faults](groups-wait-long-under-repeated-faults.md), [starved-writes-expire](starved-writes-expire.md).
+- **Lost data:** [backup-of-the-last-second-passes-for-a-move](backup-of-the-last-second-passes-for-a-move.md),
+  [two-stale-brokers-of-kafka-mislead-a-mirror](two-stale-brokers-of-kafka-mislead-a-mirror.md).
+- **Wrong answers:** [apply-leaves-a-quota-of-a-literal-star](apply-leaves-a-quota-of-a-literal-star.md),
+  [consume-passes-a-deleted-offset-in-silence](consume-passes-a-deleted-offset-in-silence.md),
+  [deposed-leader-tells-idle-fetches-of-no-change](deposed-leader-tells-idle-fetches-of-no-change.md),
+  [healthy-while-nothing-commits](healthy-while-nothing-commits.md), [init-beside-an-old-seed-ends-with-zero](init-beside-an-old-seed-ends-with-zero.md),
+  [list-names-a-transaction-twice](list-names-a-transaction-twice.md), [replicas-of-0-4-0-stay-wrong](replicas-of-0-4-0-stay-wrong.md),
+  [two-histories-still-share-an-epoch](two-histories-still-share-an-epoch.md).
+- **Crashes and hangs:** [arriving-replica-mends-without-end](arriving-replica-mends-without-end.md),
+  [groups-stand-amid-dense-faults](groups-stand-amid-dense-faults.md), [groups-wait-long-under-repeated-faults](groups-wait-long-under-repeated-faults.md),
+  [late-messages-put-off-elections-after-an-adoption](late-messages-put-off-elections-after-an-adoption.md),
+  [old-metadata-bars-a-start](old-metadata-bars-a-start.md), [returned-rack-stays-behind-at-full-size](returned-rack-stays-behind-at-full-size.md),
+  [starved-writes-expire](starved-writes-expire.md), [transaction-after-an-abort-can-fail](transaction-after-an-abort-can-fail.md),
+  [transactions-of-librdkafka-fail-untraced](transactions-of-librdkafka-fail-untraced.md),
+  [two-replicas-stop-the-charts-upgrade](two-replicas-stop-the-charts-upgrade.md).
 - **Security holes:** [flood-sidelines-a-broker](flood-sidelines-a-broker.md).
-- **Other broken promises:** [calm-cluster-is-not-calm](calm-cluster-is-not-calm.md),
+- **Other broken promises:** [arriving-replica-seems-to-differ](arriving-replica-seems-to-differ.md), [calm-cluster-is-not-calm](calm-cluster-is-not-calm.md),
+  [commands-say-the-wrong-words](commands-say-the-wrong-words.md), [controller-begins-many-timelines](controller-begins-many-timelines.md),
+  [erasure-behind-a-damaged-bundle-is-late](erasure-behind-a-damaged-bundle-is-late.md), [folder-outgrows-its-records](folder-outgrows-its-records.md),
+  [follower-leaves-as-its-leader-is-demoted](follower-leaves-as-its-leader-is-demoted.md),
   [four-tests-fail-on-a-starved-machine](four-tests-fail-on-a-starved-machine.md), [leader-that-two-cannot-reach-stays](leader-that-two-cannot-reach-stays.md),
-  [rare-seeds-stall](rare-seeds-stall.md).
+  [rare-seeds-stall](rare-seeds-stall.md), [share-member-without-rights-asks-in-a-loop](share-member-without-rights-asks-in-a-loop.md),
+  [uncommitted-batch-stays-in-a-shared-file](uncommitted-batch-stays-in-a-shared-file.md),
+  [uploading-deciders-pass-their-budget](uploading-deciders-pass-their-budget.md).
 
 ## Faults of client libraries (11)
 
@@ -598,26 +642,15 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [librdkafka-rereads](librdkafka-rereads.md), [lost-refusal-lets-kafkajs-store-twice](lost-refusal-lets-kafkajs-store-twice.md).
 - **Crashes and hangs:** [abort-of-librdkafka-hangs-after-a-reset](abort-of-librdkafka-hangs-after-a-reset.md), [librdkafka-deadlock](librdkafka-deadlock.md).
 
-## Limits that no broker can lift (23)
+## Limits that no broker can lift (7)
 
-- **Lost data:** [clone-with-its-memory-is-the-original](clone-with-its-memory-is-the-original.md),
-  [cluster-of-one-returns-with-its-flags](cluster-of-one-returns-with-its-flags.md),
-  [given-up-change-undoes-a-later-one](given-up-change-undoes-a-later-one.md),
-  [position-without-an-epoch-skips-new-records](position-without-an-epoch-skips-new-records.md),
-  [reverted-machine-stays-trusted](reverted-machine-stays-trusted.md), [rollback-unseen](rollback-unseen.md),
-  [stock-client-repeats-a-deletion-unnoticed](stock-client-repeats-a-deletion-unnoticed.md),
-  [store-on-record-is-removed-all-the-same](store-on-record-is-removed-all-the-same.md), [unseen-damage-is-a-second-disk](unseen-damage-is-a-second-disk.md),
-  [unseen-rewind-passes-for-progress](unseen-rewind-passes-for-progress.md), [voters-go-back-beside-one-dead-machine](voters-go-back-beside-one-dead-machine.md).
-- **Wrong answers:** [abandoned-commit](abandoned-commit.md), [garbled-upload-passes-for-a-rotten-object](garbled-upload-passes-for-a-rotten-object.md),
-  [history-lost-before-version-12](history-lost-before-version-12.md),
-  [late-end-of-kafkajs-outlasts-its-coordinator](late-end-of-kafkajs-outlasts-its-coordinator.md), [new-epoch-stores-twice](new-epoch-stores-twice.md),
-  [second-given-up-offsets-count](second-given-up-offsets-count.md),
-  [timed-out-commit-of-librdkafka-undoes-a-later-one](timed-out-commit-of-librdkafka-undoes-a-later-one.md),
-  [unmet-drill-passes-for-a-forgotten-past](unmet-drill-passes-for-a-forgotten-past.md).
+- **Lost data:** [cluster-of-one-returns-with-its-flags](cluster-of-one-returns-with-its-flags.md),
+  [unseen-rewind-passes-for-progress](unseen-rewind-passes-for-progress.md).
+- **Wrong answers:** [late-end-of-kafkajs-outlasts-its-coordinator](late-end-of-kafkajs-outlasts-its-coordinator.md),
+  [second-given-up-offsets-count](second-given-up-offsets-count.md).
 - **Crashes and hangs:** [abort-after-a-commit-ends-librdkafka](abort-after-a-commit-ends-librdkafka.md),
   [first-retry-after-an-abort-is-refused](first-retry-after-an-abort-is-refused.md).
-- **Other broken promises:** [refused-write-takes-effect](refused-write-takes-effect.md),
-  [restless-producer-of-kafka-stops-cuts](restless-producer-of-kafka-stops-cuts.md).
+- **Other broken promises:** [refused-write-takes-effect](refused-write-takes-effect.md).
 
 ## Not bugs (3)
 
