@@ -13,7 +13,7 @@ def rack_of(cluster, broker):
     return [it for it in range(1, cluster.size + 1) if it % 3 == broker % 3]
 
 
-@case(in_memory=True, fails="moved .* leaders")
+@case(in_memory=True)
 def stall_of_two_seconds_demotes(cluster):
     """Six brokers use 30% of uplinks of 100 Mbit/s, which the kernel's tbf limits. Each in turn is paused for 2 s, until leaders move."""
     cluster.segment(6)
@@ -57,13 +57,13 @@ def unless_a_restarted_broker_catches_up(cluster, round_trip_ms):
     )
 
 
-@case(in_memory=True, fails="still lack a copy")
+@case(in_memory=True)
 def restarted_broker_is_never_linked(cluster):
     """Three brokers work well with round trips of 360 ms. One is restarted. The control has 300 ms."""
     return unless_a_restarted_broker_catches_up(cluster, 360 if FAULT else 300)
 
 
-@case(in_memory=True, fails="still lack a copy")
+@case(in_memory=True)
 def restarted_broker_with_tls_is_never_linked(cluster):
     """The same with TLS between brokers, and 220 ms. The control has 170 ms."""
     key = "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:prime256v1 -nodes -days 2 -subj /CN=broker"
@@ -73,7 +73,7 @@ def restarted_broker_with_tls_is_never_linked(cluster):
     return unless_a_restarted_broker_catches_up(cluster, 220 if FAULT else 170)
 
 
-@case(in_memory=True, fails="took no write")
+@case(in_memory=True)
 def idle_voters_cannot_elect(cluster):
     """Nine brokers are calm for two minutes. Round trips then take 550 ms, and the controller's rack loses power. The control has 450 ms."""
     wires, writers = wired(cluster, 9, 9)
@@ -93,7 +93,7 @@ def idle_voters_cannot_elect(cluster):
     )
 
 
-@case(in_memory=True, fails="took no write")
+@case(in_memory=True)
 def short_cut_is_never_mended(cluster):
     """Three brokers work well with round trips of 550 ms. Their network then loses all packets for 5 s. The control has no such loss."""
     wires, writers = wired(cluster, 3, 6)
@@ -114,7 +114,7 @@ def short_cut_is_never_mended(cluster):
     )
 
 
-@case(in_memory=True, fails="the controller changed")
+@case(in_memory=True)
 def long_tail_is_not_calm(cluster):
     """No fault, and no packet is lost. Nine brokers' round trips have a median of 60 ms and a p99 of 900. The control has a steady 60."""
     wires, writers = wired(cluster, 9, 18, pause=0.1)

@@ -84,7 +84,7 @@ def one_thread_stops(cluster, broker, name):
         cluster.healthy(10)
 
 
-@case(fails="have had no answer")
+@case
 def stuck_io_thread_goes_unnoticed(cluster):
     """P31, P28, P76. A broker's I/O thread stops. Its producers must be refused within 5 s, and write again within 15 s."""
     cluster.grow(3), cluster.create("t", f"--partitions {PARTITIONS}"), fill_megabytes(cluster, "t", 2)
@@ -93,7 +93,7 @@ def stuck_io_thread_goes_unnoticed(cluster):
     return one_thread_stops(cluster, leader, "sockets")
 
 
-@case(fails="have had no answer")
+@case
 def stuck_decider_thread_goes_unnoticed(cluster):
     """P31, P28, P76, Q2. A decider's thread stops between two turns. Its partitions must take writes again within 15 s."""
     cluster.environment |= {"SHOAL_DECIDERS": "2", "SHOAL_PIN_DECIDERS": "true"}

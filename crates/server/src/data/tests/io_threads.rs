@@ -6,6 +6,7 @@ use shoal_node::{LinkId, Socket};
 
 use super::*;
 use crate::data::links::Links;
+use crate::health_check::HealthCheck;
 
 /// A client whose first write has been answered with "0", and that is now on an I/O thread.
 fn with_guest() -> (Broker, TcpStream, ConnectionId) {
@@ -181,4 +182,20 @@ fn a_link_keeps_its_frames_in_order_while_it_moves_and_when_it_is_closed_meanwhi
     };
     assert_eq!((arrived_at(to), helpers.len()), (Vec::from_iter(0..200), 3));
     assert!(arrived_at(from).into_iter().zip(0..).all(|(found, expected)| found == expected));
+}
+
+#[test]
+fn a_health_check_is_answered_only_once_every_io_thread_has_taken_a_turn() {
+    let (mut threads, mut control) = (IoThreads::up_to(2), Reactor::new().unwrap());
+    threads.employ(2);
+    threads.pass(&HealthCheck::new(shoal_node::FromData::Reverted, control.mailbox()));
+    threads.send(Duration::ZERO);
+    let mut answers = Vec::new();
+    for mut thread in std::mem::take(&mut threads.new) {
+        control.wait(Some(Moment::START), &mut answers);
+        assert!(answers.is_empty());
+        thread.turn(Some(Moment::START), &mut drop);
+    }
+    control.wait(Some(Moment::START), &mut answers);
+    assert_eq!(answers.len(), 1);
 }
