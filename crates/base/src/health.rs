@@ -42,9 +42,12 @@ pub struct PeerHealth {
 }
 
 impl PeerHealth {
-    /// Drops what the network alone can explain.
-    pub fn excuse(&mut self, round_trip: RoundTrip) {
-        self.late.retain(|it| it.lag.took > round_trip.longest);
+    /// Drops what the network alone can explain. If the link of the broker that has measured that is slow, every peer seems so to
+    /// it. So its own lateness is excused only where others take as long as usual too.
+    pub fn excuse(&mut self, round_trip: RoundTrip, measured_by: BrokerId) {
+        self.late.retain(|&LatePeer { id, lag, .. }| {
+            lag.took > round_trip.longest || id == measured_by && lag.others_took < round_trip.usual
+        });
     }
 }
 

@@ -228,7 +228,7 @@ impl ControlPlane {
         if let (Request::ReportHealth(report), Some(active_controller)) =
             (&mut request, &mut self.active_controller)
         {
-            report.peers.excuse(self.membership.round_trip());
+            report.peers.excuse(self.membership.round_trip(), self.me.id);
             return active_controller.controller.handle_health(
                 now,
                 self.quorum.image(),
