@@ -102,6 +102,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [slow-brokers](slow-brokers.md): the first design, which judged a broker only against its peers.
 - [one-health-policy](one-health-policy.md): one report of health, read by one policy in the controller.
 - [failover-waits](failover-waits.md): one table for the waits of a failover, and 2.4 s for a dark machine.
+- [slow-networks](slow-networks.md): dials that give up no attempt, one round trip that stretches every wait, and who gets a core first.
 - [quick-failover](quick-failover.md): the parts of a failover, two bytes for a partition, dense brokers, and the full size on 250 machines.
 - [failover-by-phase](failover-by-phase.md): connections that a fence lacked, a slow yardstick, the pauses of a dense broker, and the back-off of a Java producer.
 - [slowest-waits](slowest-waits.md): stalled followers, narrow links, pausing disks, and a load generator that stalled by itself.

@@ -1,14 +1,8 @@
 # no-controller-unexplained
 
-**Status:** open, no time. **Kind:** C.
+**Status:** fixed. **Kind:** C.
 
-**Feature:** failover. **Title:** Voters that are starved of CPU can leave the cluster without a controller.
-
-**What is left:** Voters that get the processor only once a second or less can leave brokers without a controller for over 25 s, as in one run of 1,000 brokers on one machine. Give the voters CPU of their own. `starvation::voters_whose_turns_take_seconds_give_word_of_a_controller` is expected to fail.
-
-**Met:** in overload.
-
-**Test:** `voters_whose_turns_take_seconds_give_word_of_a_controller`.
+**The bug,** in 0.5.0. Voters that got the processor only once a second or less could leave brokers without a controller for over 25 s.
 
 **Found by:** a run of 1,000 brokers, before the survey of `a6a1108` listed it.
 
@@ -18,3 +12,7 @@ The simulator now shows the same symptom. With the controller's rack gone and th
 Our reading is that a round trip between two such voters outlasts the limits of silence, which are fixed at 1 to 3 s. That fits a load average of 387 on 32 cores, but the run's logs are gone.
 
 On separate machines, [300 brokers at 16 times the target's rate](../where-the-time-goes.md#more-load-until-it-breaks) took 12.6 s to elect a controller and 16.8 s to fence a lost rack. Connects between living brokers then often ran into their fixed 500 ms.
+
+**The fix.** Connects are no longer given up, and the limits of silence grow by [the measured round trip](../slow-networks.md), which includes the waits for a core. Data threads give way to the control thread.
+
+**The test.** `voters_whose_turns_take_seconds_give_word_of_a_controller` was expected to fail, and passes. The runs of 300 and of 1,000 brokers have not been repeated.

@@ -74,6 +74,8 @@ pub enum Output {
     Knock(SocketAddr),
     /// Enough evidence to hold an election or to find another source of metadata, but not to fence.
     Lost(BrokerId),
+    /// Only at a voter: another broker's writers have long waited for the controller's.
+    Overdue(BrokerId),
     /// This peer has applied more of the metadata log than we have.
     NewerIndex { index: u64, at: Sender },
     /// Only at the controller.

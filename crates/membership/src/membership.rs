@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use shoal_base::{
-    BrokerId, HealthReport, Moment, Now, PeerHealth, RoundTrip, Sender, Stall, earliest, encode,
+    BrokerId, HealthReport, Lateness, Moment, Now, PeerHealth, RoundTrip, Sender, Stall, earliest, encode,
 };
 use shoal_metadata::{BrokerState, Image};
 
@@ -48,6 +48,7 @@ pub struct Membership {
     /// What the next poll sends, and whom it reports lost.
     replies: Vec<(Way, SocketAddr, Body)>,
     lost: Vec<BrokerId>,
+    is_controller_overdue: bool,
     /// The reports of health that have just come, oldest first.
     reports: VecDeque<(Moment, Sender, Box<HealthReport>)>,
     /// The peer that is furthest ahead of us, and the last index that we reported as such.
@@ -74,6 +75,7 @@ impl Membership {
             network: Network::default(),
             replies: Vec::new(),
             lost: Vec::new(),
+            is_controller_overdue: false,
             reports: VecDeque::new(),
             ahead: None,
             reported_ahead: (0, now.at),
@@ -164,7 +166,11 @@ impl Membership {
             (Body::Hint(ids), Some(monitor)) => {
                 ids.into_iter().for_each(|id| monitor.handle_hint(now.at, id))
             }
-            (Body::Health(report), Some(_)) => self.reports.push_back((now.at, from, report)),
+            (Body::Health(report), Some(_)) => {
+                let mut overdue = report.peers.late.iter().filter(|it| it.lateness == Lateness::Overdue);
+                self.is_controller_overdue |= overdue.any(|it| Some(it.id) == self.controller);
+                self.reports.push_back((now.at, from, report))
+            }
             (Body::Fenced(ids), None) if is_ahead => {
                 self.lost.extend(ids.into_iter().filter(|&id| self.image.is_live(id)));
             }
@@ -331,6 +337,9 @@ impl Membership {
         let outbox = &mut Outbox { index: self.image.index, outputs };
         self.replies.drain(..).for_each(|(way, to, body)| outbox.send_by(way, to, body));
         self.lost.drain(..).for_each(|id| outbox.push(Output::Lost(id)));
+        if std::mem::take(&mut self.is_controller_overdue) {
+            self.controller.into_iter().for_each(|id| outbox.push(Output::Overdue(id)));
+        }
         if self.controller == Some(self.me.id) {
             self.reports.drain(..).for_each(|(_, from, report)| outbox.push(Output::Health(from, report)));
         }

@@ -193,6 +193,7 @@ impl Detector for Graded {
                     actions.push(Action::Send(to.port().into(), (broker.me, bytes)));
                 }
                 Output::Knock(at) => actions.push(Action::Knock(at.port().into())),
+                Output::Overdue(_) => {}
                 Output::NewerIndex { index, .. } => broker.newest_index_heard = index,
                 Output::Lost(lost) => {
                     self.lost.push((number, lost.0 as usize));

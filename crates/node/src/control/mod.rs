@@ -473,6 +473,10 @@ impl ControlPlane {
                     self.quorum.handle_lost(now, broker);
                     self.stirred = true;
                 }
+                membership::Output::Overdue(broker) => {
+                    self.quorum.handle_overdue(now, broker);
+                    self.stirred = true;
+                }
                 membership::Output::NewerIndex { index, at } => {
                     self.vitals.handle_newer_index(now.at, index);
                     self.quorum.handle_newer_index(now, index, at);

@@ -219,7 +219,7 @@ impl Consensus {
         }
     }
 
-    /// This broker's writers have waited for that one for longer than a hiccup lasts.
+    /// Some broker's writers have waited for that one for longer than a hiccup lasts.
     pub fn handle_overdue(&mut self, now: Moment, id: BrokerId) {
         let Election { leader, heard_at, settled_at, .. } = self.election;
         if leader.is_some_and(|leader| leader.id == id)
