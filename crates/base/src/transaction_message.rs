@@ -171,6 +171,8 @@ pub enum About {
     Overdue,
     /// In place of `Verify` or `Add`, before a group's offsets in mirrored topics are kept. Those need a cut, which needs cluster version 12.
     MirroredOffsets { id: String, adds: bool, group: String, topics: Vec<TopicId> },
+    /// As `Overdue`, but it keeps a full disk from being freed, and is to time out now. Since cluster version 13.
+    Obstructs,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -189,4 +191,7 @@ pub enum Ruling {
     Full,
     /// Ask again, perhaps of another broker.
     Unavailable,
+    /// A permit for offsets, whose group's partition the producer has added to this transaction exactly once. Since cluster
+    /// version 13.
+    PermitOfOneAddition { number: u64, earlier: Vec<Marker> },
 }

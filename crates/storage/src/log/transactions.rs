@@ -129,6 +129,12 @@ impl Transactions {
         marker.has_closed && self.aborted.binary_search_by_key(&marker.offset, |it| it.marker).is_err()
     }
 
+    /// Whether the marker has aborted a transaction of an earlier epoch than its own, as one does that fences its producer.
+    pub fn has_fenced(&self, marker: &LastMarker) -> bool {
+        let found = self.aborted.binary_search_by_key(&marker.offset, |it| it.marker);
+        found.is_ok_and(|at| self.aborted[at].epoch < marker.epoch)
+    }
+
     pub fn fences(&self, ProducerEpoch { id, epoch }: ProducerEpoch) -> bool {
         let known =
             self.last_markers.get(&id).map(|last| last.epoch).max(self.open.get(&id).map(|it| it.epoch));
@@ -138,6 +144,12 @@ impl Transactions {
     /// Whether the marker is of a transaction that has yet to end here.
     pub fn lacks(&self, marker: Marker) -> bool {
         marker.number > self.last_number(marker.producer.id) && !self.fences(marker.producer)
+    }
+
+    /// Whether a pass would judge each batch as it would by the other.
+    pub(super) fn has_outcomes_of(&self, other: &Self) -> bool {
+        let extent = |it: &Aborted| (it.producer, it.first, it.marker);
+        self.open == other.open && self.aborted.iter().map(extent).eq(other.aborted.iter().map(extent))
     }
 
     pub fn aborted_count(&self) -> usize {
