@@ -1,0 +1,50 @@
+# A slow network costs time, and nothing else
+
+## The problem
+
+An independent check of 0.5.0 put brokers on wires with delays. Above a round trip of 500 ms [no controller was ever elected](bugs/idle-voters-cannot-elect.md). Above 200 ms with TLS [a restarted broker never caught up](bugs/restarted-broker-is-never-linked.md).
+With a median of 60 ms and a p99 of 900 [the controller changed every half minute](bugs/long-tail-is-not-calm.md). [The runs at full size](where-the-time-goes.md) had had such round trips, and nobody had traced what they did.
+
+All had one shape: a fixed wait, after which the attempt was thrown away and the next got the same wait.
+
+## Dials
+
+`node/src/peers` decides when to connect, for the server and the simulator alike. A dial begins an attempt every 500 ms for as long as it is wanted, gives each 3 s, and goes on with the first that connects. Each stage of the handshake then has 5 s.
+A second dial of the same broker and lane joins the first.
+
+These times are fixed and long, and do not follow the measured round trip. A broker that has just started has measured nothing, and a long time-out costs nothing once fresh attempts do not wait for it.
+
+## One round trip
+
+`membership` measures it, and the quorum, the driver and the deciders are told. On a network under 10 ms with no spike over 50 ms it is zero, so nothing there has changed.
+
+| Reading | Is | Is added to |
+|---|---|---|
+| `usual` | the median over the eight peers timed last, less 10 ms | repeats of trials, pulls, calls, proposals and read indexes; the stagger of candidates; what a follower may lag |
+| `longest` | twice the longest spike of the last 30 to 60 s that two peers have had, or 20 times `usual`; 2 s at most | every silence that leads to an election, a fence or a broken connection; lateness that is held against nobody |
+
+Voters time their pings. The others time SWIM's pings and their questions for the date, so no new bytes are sent. `base/src/failover.rs` asserts the order, and that an election and a fence at 1 s fit into the 15 s.
+
+| Option | |
+|---|---|
+| Only remember spikes | Not built. The first spike looks like a dead controller. In the check's weather the longest so far doubles about three times, and one time in nine that falls on the controller. |
+| Expect spikes of 20 times the usual everywhere | At 80 ms a lost rack took 1.5 s to notice, where a test allows 1 s. A rack now expects six times, and a dark rack counts as the loss of its voters. |
+| Count every late pong as a spike | Wrong. Brokers that start slowly, or stall, made a rack's loss on a quick network take 950 ms in place of 250. A spike counts only if the peer's kernel was silent too. |
+| Discard pongs after any accepted TCP probe | Wrong. On a slow network the probes' answers and the pongs are interleaved, so a jump to 550 ms was learnt late, and a broker was sidelined for it. |
+| Let the controller excuse all lateness by its own measure | Wrong. A controller with a narrow link finds every peer slow, and so excused itself for 4.8 s. |
+| Double every repeat from the round trip | Not done for registrations, resignations, claims and health reports. Their receivers believe them for a fixed 0.5 to 2.5 s, so slower repeats would break them. |
+
+## In the simulator
+
+`Setup::trips_to_connect` makes control messages wait for a connection, whose handshake needs a turn of each control thread at every step. A connection breaks when its bytes go unacknowledged. `Setup::input_cost` charges each input of a control thread.
+Every seed has three or five trips. Scripts have none unless they ask, so that their timings stay as they were. Seeds draw round trips of up to 1 s, and the check of liveness no longer excuses those, nor starved voters.
+
+The first script found a cause that neither the check nor we had read: a new link was hung up on for the silence of the last one.
+
+These are seconds until every partition has committed two more writes, with five trips to connect, on 3 to 12 brokers. They include a writer's own time-out of 4 s.
+
+| Round trip | The controller's rack is lost | Whole after its return | All are cut off for 5 s, from the end of that |
+|--:|--:|--:|--:|
+| 250 ms | 4.8 to 8.6 | 5 | 3.6 |
+| 550 ms | 8.6 to 9.1 | 11 | 6.8 |
+| 1,000 ms | 11.8 to 13.9 | 20 | 11.2 |
