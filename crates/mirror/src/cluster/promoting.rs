@@ -16,6 +16,7 @@ use tokio::time::{Instant, sleep};
 use uuid::Uuid;
 
 use super::Cluster;
+use crate::catalog::{Selection, Topic};
 use crate::commits::{self, Commit, Group, end_in, ends_of};
 use crate::ends::{Key, Source};
 use crate::first_and_count;
@@ -140,6 +141,15 @@ impl Cluster {
         self.await_leaders(keys).await
     }
 
+    /// Of a mirror's partitions: the names of the topics whose retention must begin anew with their promotion.
+    pub(crate) async fn topics_to_renew(
+        &self,
+        keys: &[Key],
+        selection: &Selection,
+    ) -> Result<BTreeSet<String>> {
+        Ok(to_renew(self.catalog(selection, false).await?.topics, self.unread_topics(keys).await?))
+    }
+
     /// The names of the topics in which some group has yet to read to these partitions' ends.
     pub(crate) async fn unread_topics(&self, keys: &[Key]) -> Result<BTreeSet<String>> {
         let (groups, ends) = (self.groups().await?, ends_of(keys, self.ends(keys).await?));
@@ -195,6 +205,13 @@ impl Cluster {
     }
 }
 
+/// Nothing expires in a copy by itself. A source serves overdue records until their whole segment is, and a standby holds them
+/// while no cut comes, so these would go at once. Compaction need wait only in the topics that some group has left `unread`.
+fn to_renew(topics: BTreeMap<String, Topic>, unread: BTreeSet<String>) -> BTreeSet<String> {
+    let expires = |topic: &Topic| topic.configs.get("cleanup.policy").is_none_or(|it| it.contains("delete"));
+    topics.into_iter().filter(|(_, it)| expires(it)).map(|(name, _)| name).chain(unread).collect()
+}
+
 /// The keys are all partitions of their topics.
 fn by_copy(keys: &[Key], offsets: &[Offset]) -> BTreeMap<Uuid, Vec<Offset>> {
     let mut all = BTreeMap::<_, BTreeMap<_, _>>::new();
@@ -202,4 +219,23 @@ fn by_copy(keys: &[Key], offsets: &[Offset]) -> BTreeMap<Uuid, Vec<Offset>> {
         all.entry(key.topic.copy_id).or_default().insert(key.index, offset);
     }
     all.into_iter().map(|(topic, offsets)| (topic, offsets.into_values().collect())).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// `journal/bugs/planned-promotion-expires-what-a-group-has-yet-to-read.md`
+    #[test]
+    fn retention_begins_anew_wherever_records_could_expire_or_are_unread() {
+        let topics = [("a", "delete"), ("b", "compact,delete"), ("c", "compact"), ("d", "compact")].map(
+            |(name, policy)| {
+                (
+                    name.into(),
+                    Topic { configs: [("cleanup.policy".into(), policy.into())].into(), ..Topic::default() },
+                )
+            },
+        );
+        assert_eq!(Vec::from_iter(to_renew(topics.into(), ["d".into()].into())), ["a", "b", "d"]);
+    }
 }
