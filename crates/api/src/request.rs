@@ -4,9 +4,10 @@ use std::fmt;
 use std::time::Duration;
 
 use bytes::Bytes;
-use shoal_base::prefetch_value;
+use shoal_base::{BrokerId, prefetch_value};
 use shoal_kafka_codec::messages::{ApiKey, SaslAuthenticateRequest};
 use shoal_kafka_codec::{Decoded, Header, Malformed, Reader};
+use shoal_metadata::Image;
 use shoal_partitions::ReplicaHandle;
 use smallvec::SmallVec;
 
@@ -219,6 +220,24 @@ impl Request {
     /// Whether it may be handled while earlier requests of its connection wait for their answers.
     pub fn pipelines(&self) -> bool {
         self.header.key == ApiKey::Produce
+    }
+
+    /// Adds the in-sync followers to which `leader` would have to send this write, each once and with its bytes.
+    pub fn followers(&mut self, image: &Image, leader: BrokerId, all: &mut Vec<(BrokerId, u64)>) {
+        for (id, bytes) in self.handler.as_produce().into_iter().flat_map(|write| write.appends(image)) {
+            let led = image.partition(id).filter(|partition| partition.leader == Some(leader));
+            for follower in led.into_iter().flat_map(|it| it.in_sync()).filter(|&it| it != leader) {
+                match all.iter_mut().find(|(known, _)| *known == follower) {
+                    Some((_, sum)) => *sum += u64::from(bytes),
+                    None => all.push((follower, bytes.into())),
+                }
+            }
+        }
+    }
+
+    /// For how long its client waits, if it is a produce request that wants an answer.
+    pub fn write_timeout(&self) -> Option<Duration> {
+        self.write_timeout
     }
 
     /// Whether it is a produce request that wants an answer. If its client has gone, that will send it again or

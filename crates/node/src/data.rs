@@ -14,6 +14,7 @@ use shoal_replication::{self as replication, LOOK_AHEAD, LinkId, LinkOutput, Rep
 use shoal_status::Modes;
 use shoal_storage::{Done, Identity, Job, Limits, Store};
 
+use crate::scheduler::Followers;
 use crate::{Config, FromData, Pressure, ToData};
 
 /// Until then the client port refuses connections, which sends clients elsewhere soonest.
@@ -402,6 +403,17 @@ impl DataPlane {
             may_shed: image.settings().shed_load,
             is_demoted,
         }
+    }
+
+    /// Also for the scheduler, after each poll.
+    pub fn tell_balances(&self, now: Moment, followers: &mut Followers) {
+        let (index, are_away) = (self.replicas.image().index, self.replicas.are_away());
+        followers.update(now, index, are_away, |all| self.replicas.deliveries().balances(now, all));
+    }
+
+    /// See [`api::Request::followers`].
+    pub fn followers_of(&self, request: &mut api::Request, all: &mut Vec<(BrokerId, u64)>) {
+        request.followers(self.replicas.image(), self.me, all);
     }
 
     /// For how long the request must be held back, before this is asked again. See [`Api::delay`].

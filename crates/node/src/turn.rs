@@ -87,6 +87,7 @@ fn poll(host: &mut impl Host, now: Now, outputs: &mut DataOutputs) {
     }
     let Parts { plane, clients, .. } = host.parts();
     clients.scheduler.set_pressure(plane.pressure());
+    plane.tell_balances(now.at, clients.scheduler.followers());
     plane.send_orders();
 }
 

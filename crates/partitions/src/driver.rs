@@ -158,6 +158,10 @@ impl Partitions {
         self.handle.deciders.syncs.clone()
     }
 
+    pub fn deliveries(&self) -> &shoal_replication::Deliveries {
+        self.switchboard.deliveries()
+    }
+
     pub fn wal(&self) -> &SharedWal {
         &self.handle.deciders.syncs.wal
     }

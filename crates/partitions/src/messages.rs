@@ -1,5 +1,7 @@
 //! What the connections' side sends to the partitions, and what comes back. Nothing here borrows from either side.
 
+use std::time::Duration;
+
 use shoal_base::{
     BrokerId, LeaderEpoch, Marker, Moment, NewBatch, Now, Offset, PartitionId, Query, Ruling, Sequence,
     Traces, TransactionMessage,
@@ -21,7 +23,7 @@ const _: () = {
 pub struct ConnectionId(pub u64);
 
 pub enum Message {
-    /// It ends in one [`Reply::Rejected`] or one [`Notice::Written`], within a few seconds.
+    /// It ends in one [`Reply::Rejected`] or one [`Notice::Written`], within a few seconds or its time-out.
     Write(Write),
     /// Likewise.
     Copies(Copies),
@@ -107,6 +109,7 @@ pub enum Reply {
 /// One produced batch, which has passed all checks that need no log.
 pub struct Write {
     pub waiter: Waiter,
+    pub timeout: Duration,
     pub id: PartitionId,
     pub batch: NewBatch,
     pub evidence: Evidence,
@@ -152,6 +155,7 @@ pub struct OwedKey(pub u64);
 /// At least one batch of a mirror's. They keep their offsets, and the log must end at `log_end`.
 pub struct Copies {
     pub waiter: Waiter,
+    pub timeout: Duration,
     pub id: PartitionId,
     pub log_end: Offset,
     pub batches: Vec<NewBatch>,

@@ -4,7 +4,7 @@ use rustc_hash::FxHashMap;
 use shoal_base::{
     About, BatchHeader, Decider, NewBatch, Now, PartitionId, ProducerEpoch, Sequence, prefetch_value,
 };
-use shoal_replication::{Replicas, SequenceHint, Waiter};
+use shoal_replication::{Replicas, SequenceHint, Waiter, Writer};
 use shoal_storage::{Log, SequenceCheck};
 
 use crate::deciders::Deciders;
@@ -60,8 +60,8 @@ impl Writes {
     }
 
     pub fn handle_copies(&mut self, now: Now, copies: Copies, replicas: &mut Replicas) {
-        let Copies { waiter, id, log_end, batches, wants_receipt } = copies;
-        match replicas.append_copies(now, id, log_end, batches, waiter) {
+        let Copies { waiter, timeout, id, log_end, batches, wants_receipt } = copies;
+        match replicas.append_copies(now, id, log_end, batches, Writer { waiter, timeout }) {
             Ok(()) => self.acknowledge_receipt(waiter, wants_receipt),
             Err(refusal) => self.reject(waiter, None, refusal.into(), false),
         }
@@ -100,9 +100,10 @@ impl Writes {
 
     fn append(&mut self, now: Now, write: Write, replicas: &mut Replicas) -> Result<(), Rejection> {
         let debt = write.debt();
-        let Write { waiter, id, batch, evidence, transaction, .. } = write;
+        let Write { waiter, timeout, id, batch, evidence, transaction, .. } = write;
+        let writer = Writer { waiter, timeout };
         let Some(sequence) = batch.header().sequence() else {
-            return Ok(replicas.append(now, id, batch, waiter)?);
+            return Ok(replicas.append(now, id, batch, writer)?);
         };
         if let Some((connection, key, _)) = debt
             && let Some(owed) = self.owed.get_mut(&connection)
@@ -117,7 +118,7 @@ impl Writes {
             }
         }
         if evidence.may_be_first && is_producer_unknown(replicas, id, sequence) {
-            return Ok(replicas.append_shown(now, id, batch, SequenceHint::First, waiter)?);
+            return Ok(replicas.append_shown(now, id, batch, SequenceHint::First, writer)?);
         }
         let begins = |log: &&Log| !log.transactions().open().contains_key(&sequence.producer);
         let shown = match transaction.and_then(|it| Some((it.explicit, replicas.log(id).filter(begins)?))) {
@@ -131,7 +132,7 @@ impl Writes {
             shown => shown,
         };
         // One that is turned away at once has replaced nothing yet.
-        replicas.append_shown(now, id, batch, shown, waiter)?;
+        replicas.append_shown(now, id, batch, shown, writer)?;
         if evidence.is_replacement {
             self.replies.push_back(Reply::Replaced(waiter));
         }

@@ -105,7 +105,7 @@ impl Context {
         let (decider, common) = (seat.decider, &seat.common);
         Self {
             broker: BrokerContext {
-                links: Links::new(decider),
+                links: Links::new(decider, common.deliveries.clone()),
                 pace: SharedPace::new(&common.pace, decider),
                 upload_pace: SharedPace::new(&common.upload_pace, decider),
                 controller: None,

@@ -46,8 +46,9 @@ mod verification;
 
 pub use barrier::{Arrival, Claim, Passage, Peers};
 pub use link::LARGEST_FRAME;
+pub use link::delivery::{Balance, Deliveries};
 pub use message::Inquiry;
-pub use notice::{LinkId, Notice, Output, Owner, Refusal, SequenceHint, Waiter, Written};
+pub use notice::{LinkId, Notice, Output, Owner, Refusal, SequenceHint, Waiter, Writer, Written};
 pub use replicas::read::{Isolation, Offsets, Read};
 pub use replicas::reports::Checkup;
 pub use replicas::serve::Leading;

@@ -1,11 +1,14 @@
 //! What replication tells its callers, and what it asks of its driver.
 
+use std::time::Duration;
+
 use shoal_base::{Offset, PartitionId, PeerHealth, Sender};
 use shoal_metadata::Request;
 use shoal_storage::Job;
 
 use crate::message::Inquiry;
 use crate::switchboard::post::Order;
+use crate::timeouts::OWN_WRITE_TIMEOUT;
 
 /// The driver's name for a connection. It is never reused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -37,6 +40,21 @@ pub enum Owner {
 
 impl Waiter {
     pub const NOBODY: Self = Self { owner: Owner::Nobody, index: 0 };
+}
+
+/// Whoever waits for an append.
+#[derive(Clone, Copy, Debug)]
+pub struct Writer {
+    pub waiter: Waiter,
+    /// For how long it waits while its partition makes progress. It is never failed for that before [`WRITE_TIMEOUT`](crate::timeouts::WRITE_TIMEOUT).
+    pub timeout: Duration,
+}
+
+/// For the broker's own writes.
+impl From<Waiter> for Writer {
+    fn from(waiter: Waiter) -> Self {
+        Self { waiter, timeout: OWN_WRITE_TIMEOUT }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

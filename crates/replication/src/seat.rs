@@ -8,6 +8,7 @@ use shoal_base::{BrokerId, Decider, Moment, Sharers};
 
 use crate::barrier::Arrival;
 use crate::catch_up::pace::Pace;
+use crate::link::delivery::Deliveries;
 
 /// One decider's place in its broker, from [`Switchboard::seat`](crate::Switchboard::seat).
 #[derive(Clone)]
@@ -18,6 +19,7 @@ pub struct Seat {
 
 pub(crate) struct Common {
     pub rounds: Rounds,
+    pub deliveries: Deliveries,
     pub pace: Arc<Mutex<Pace>>,
     /// Uploads have their own, so that no rebuild starves them until the disk is full.
     pub upload_pace: Arc<Mutex<Pace>>,
@@ -32,6 +34,7 @@ impl Common {
         let shared = |pace: Pace| Arc::new(Mutex::new(pace.shared_by(deciders)));
         Self {
             rounds: Rounds::default(),
+            deliveries: Deliveries::default(),
             pace: shared(Pace::default()),
             upload_pace: shared(Pace::for_uploads()),
             partners: Mutex::default(),

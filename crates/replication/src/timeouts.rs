@@ -7,6 +7,8 @@ pub use shoal_base::failover::{
     LOST_FOR_GOOD, OUT_OF_TOUCH, READ_BARRIER_TIMEOUT, SLOW, UNREACHABLE, WRITE_TIMEOUT,
 };
 
+/// A coordinator's write waits this long while its partition makes progress, as Kafka's `offsets.commit.timeout.ms` says.
+pub const OWN_WRITE_TIMEOUT: Duration = Duration::from_secs(5);
 /// Between looks at whatever is outstanding.
 pub const REVIEW: Duration = Duration::from_millis(25);
 /// A follower this close may be waited for, so that it can join the in-sync set of a busy partition.

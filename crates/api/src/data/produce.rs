@@ -193,6 +193,12 @@ impl Produce {
             .filter_map(|(place, entry)| Some((place, &entry.topic, entry.checked()?)))
     }
 
+    /// The partitions that it would append to, each with so many bytes.
+    pub(crate) fn appends(&self, image: &Image) -> impl Iterator<Item = (PartitionId, u32)> {
+        let sound = self.entries.iter().filter(|entry| entry.error().is_none());
+        sound.filter_map(|it| Some((topics::partition_of(it.topic.find(image).ok()?, it.index).ok()?, it.bytes)))
+    }
+
     /// Returns the bytes by which the batch has grown.
     pub(super) fn recompress(&mut self, place: usize, target: Target) -> usize {
         self.entries[place].recompress(target)
@@ -231,14 +237,14 @@ impl Handler for Produce {
         if api.producer_nudges.is_in_a_round(now.at) {
             self.nudge(to.connection, replicas.image(), api);
         }
-        let vacancy = api.produces.waiting.vacant_entry();
+        let (vacancy, timeout) = (api.produces.waiting.vacant_entry(), self.timeout);
         let (mut sent, wants_receipt) = (0, self.quota.is_some() && replicas.replies_at_once());
         for (position, entry) in self.entries.iter_mut().enumerate() {
             let waiter =
                 Waiter { owner: Owner::Produce, index: (vacancy.key() * MAX_ENTRIES + position) as u64 };
             let (image, connections) = (replicas.image(), &mut api.connections);
             let message = if matches!(entry.stage, Stage::Copied(_)) {
-                entry.copies(image, &to, waiter, wants_receipt).map(Message::Copies)
+                entry.copies(image, &to, waiter, timeout, wants_receipt).map(Message::Copies)
             } else {
                 entry.prepare(now, image, replicas.timekeeper(), &to, connections).and_then(|(id, batch)| {
                     let transaction = match batch.header().is_transactional() {
@@ -251,7 +257,7 @@ impl Handler for Produce {
                         false => None,
                     };
                     let evidence = entry.evidence(image, id, to.connection, connections);
-                    Ok(Message::Write(Write { waiter, id, batch, evidence, transaction, wants_receipt }))
+                    Ok(Message::Write(Write { waiter, timeout, id, batch, evidence, transaction, wants_receipt }))
                 })
             };
             match message {
@@ -389,13 +395,14 @@ impl Entry {
         image: &Image,
         to: &Responder,
         waiter: Waiter,
+        timeout: Duration,
         wants_receipt: bool,
     ) -> Result<Copies, Failure> {
         let Stage::Copied(copied) = &mut self.stage else { unreachable!("it is a mirror's") };
         let id = admit_copy(image, &to.rights, &self.topic, self.index, copied)?;
         let (records, log_end, batches) = (copied.records(), copied.log_end, mem::take(&mut copied.batches));
         self.stage = Stage::Appended { broker_time: false, records, first_record: 0 };
-        Ok(Copies { waiter, id, log_end, batches, wants_receipt })
+        Ok(Copies { waiter, timeout, id, log_end, batches, wants_receipt })
     }
 
     /// For a transactional batch.

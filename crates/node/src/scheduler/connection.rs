@@ -10,7 +10,7 @@ use std::collections::VecDeque;
 use std::io;
 
 use shoal_api::{ConnectionId, Expected, Malformed, Request};
-use shoal_base::{Moment, prefetch_value};
+use shoal_base::{BrokerId, Moment, prefetch_value};
 
 use super::driver::{Driver, Incoming, Socket};
 use super::intake::Input;
@@ -36,12 +36,26 @@ pub enum Resource {
     Parser,
     /// A place in the [intake](super::intake).
     Memory,
+    /// Room among what this [follower](super::followers) is owed.
+    Follower(BrokerId),
 }
 
 impl Resource {
-    /// The quantum of each one's queue, which is about what an ordinary client takes at once. Room and memory are counted in bytes,
-    /// and the other two in microseconds.
-    pub const QUANTA: [u64; 4] = [200, super::SMALL_REQUEST as u64, 100_000, super::WHOLE_READ as u64];
+    /// The quantum of its queue, which is about what an ordinary client takes at once. Threads are counted in microseconds, and
+    /// the others in bytes.
+    pub const fn quantum(self) -> u64 {
+        match self {
+            Self::Thread => 200,
+            Self::Parser => 100_000,
+            Self::Room | Self::Follower(_) => super::SMALL_REQUEST as u64,
+            Self::Memory => super::WHOLE_READ as u64,
+        }
+    }
+
+    /// Whether only writes wait for it.
+    pub fn is_room(self) -> bool {
+        matches!(self, Self::Room | Self::Follower(_))
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -247,7 +261,7 @@ impl<S: Socket> Connection<S> {
     /// interrupt falls into it, or another thread's turn on the core. Charged at once, each quantum of that is a round to wait.
     pub fn take_due(&mut self, cost: u64) -> u64 {
         let (cost, quantum) =
-            (std::mem::take(&mut self.before_lending) + cost, Resource::QUANTA[Resource::Thread as usize]);
+            (std::mem::take(&mut self.before_lending) + cost, Resource::Thread.quantum());
         // Any charge would put the rest of its visit behind the whole round.
         if self.state == State::Lent && cost < quantum {
             self.before_lending = cost;

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use shoal_api::{ConnectionId, Expected, Recompression, Request};
-use shoal_base::Moment;
+use shoal_base::{BrokerId, Moment};
 
 /// The driver's own part of a connection. The scheduler keeps it, and so sees every change to it.
 pub trait Socket {
@@ -92,6 +92,8 @@ pub trait Driver<S> {
     fn delay_of_unread(&mut self, _: ConnectionId, _: &S) -> Duration {
         Duration::ZERO
     }
+    /// See [`DataPlane::followers_of`](crate::DataPlane::followers_of).
+    fn followers_of(&mut self, request: &mut Request, all: &mut Vec<(BrokerId, u64)>);
     /// Does the request's work at once, so that its time is charged to the right tenant.
     fn handle(&mut self, id: ConnectionId, request: Request);
     /// Has the request that went in alone answered at once, with nothing, since its client has hung up.

@@ -1,12 +1,13 @@
 //! Whose request is next, and how much is allowed. The server and the simulator both drive this.
 //!
-//! A broker is shared among [`Tenant`]s. Four things can be short, and each has a [`FairQueue`] in which a connection
-//! waits for it: the data thread's time, a thread that parses costly requests, room among the unanswered writes, and memory for what is read.
+//! A broker is shared among [`Tenant`]s. Five things can be short, and each has a [`FairQueue`] in which a connection
+//! waits for it: the data thread's time, a thread that parses costly requests, room among the unanswered writes, room at a follower, and memory for what is read.
 //! The queues only decide who is next. How much there is to give is decided apart from them:
 //!
 //! - `visit`: the time that a turn has for clients, and what a tenant pays for a long request.
 //! - `parsing`: the threads that parse.
 //! - `room` and `window`: the writes that may be unanswered.
+//! - `followers`: the writes that each follower may be owed.
 //! - `intake`: the requests that may be half read.
 //! - `eviction`: connections, and memory that only clients can free. Those cannot be waited for.
 //!
@@ -18,6 +19,7 @@ mod connection;
 mod driver;
 mod eviction;
 mod fair_queue;
+mod followers;
 mod intake;
 mod light;
 mod outages;
@@ -39,7 +41,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use shoal_api::ConnectionId;
-use shoal_base::{Moment, Strangers, Threshold, TokenBucket, earliest, mark, prefetch_value, threshold};
+use shoal_base::{BrokerId, Moment, Strangers, Threshold, TokenBucket, earliest, mark, prefetch_value, threshold};
 use shoal_status::{Load, Shedding};
 use slab::Slab;
 
@@ -47,6 +49,7 @@ pub use self::connection::MAX_UNWRITTEN_BYTES;
 use self::connection::{Connection, Resource, State};
 pub use self::driver::{Driver, Incoming, Lap, Socket};
 pub use self::fair_queue::{FairQueue, Key, Priority};
+pub use self::followers::Followers;
 use self::intake::Intake;
 pub use self::intake::WHOLE_READ;
 use self::light::LightRate;
@@ -92,19 +95,52 @@ enum Timer {
     Tenant(TenantId),
 }
 
-struct Queues([FairQueue; 4]);
+struct Queues {
+    thread: FairQueue,
+    room: FairQueue,
+    parser: FairQueue,
+    memory: FairQueue,
+    followers: Followers,
+}
+
+impl Queues {
+    fn new() -> Self {
+        let [thread, room, parser, memory] = [Resource::Thread, Resource::Room, Resource::Parser, Resource::Memory]
+            .map(|resource| FairQueue::new(resource.quantum()));
+        Self { thread, room, parser, memory, followers: Followers::default() }
+    }
+
+    fn all(&mut self) -> impl Iterator<Item = &mut FairQueue> {
+        let Self { thread, room, parser, memory, followers } = self;
+        [thread, room, parser, memory].into_iter().chain(followers.queues.values_mut())
+    }
+}
 
 impl Index<Resource> for Queues {
     type Output = FairQueue;
 
     fn index(&self, resource: Resource) -> &FairQueue {
-        &self.0[resource as usize]
+        match resource {
+            Resource::Thread => &self.thread,
+            Resource::Room => &self.room,
+            Resource::Parser => &self.parser,
+            Resource::Memory => &self.memory,
+            Resource::Follower(id) => &self.followers.queues[&id],
+        }
     }
 }
 
 impl IndexMut<Resource> for Queues {
     fn index_mut(&mut self, resource: Resource) -> &mut FairQueue {
-        &mut self.0[resource as usize]
+        match resource {
+            Resource::Thread => &mut self.thread,
+            Resource::Room => &mut self.room,
+            Resource::Parser => &mut self.parser,
+            Resource::Memory => &mut self.memory,
+            Resource::Follower(id) => {
+                self.followers.queues.entry(id).or_insert_with(|| FairQueue::new(resource.quantum()))
+            }
+        }
     }
 }
 
@@ -129,6 +165,9 @@ pub struct Scheduler<S> {
     light: LightRate,
     room: Room,
     room_is_next: bool,
+    follower_is_next: bool,
+    /// The followers of the write in hand, each with its bytes.
+    needs: Vec<(BrokerId, u64)>,
     turn_began: Moment,
     /// What clients get of this turn.
     part: Duration,
@@ -157,7 +196,7 @@ impl<S: Socket> Scheduler<S> {
             slots: FxHashMap::default(),
             tenants: Tenants::default(),
             strangers: Strangers::default(),
-            queues: Queues(Resource::QUANTA.map(FairQueue::new)),
+            queues: Queues::new(),
             timers: BTreeSet::new(),
             probes: BTreeSet::new(),
             outages: Outages::default(),
@@ -167,6 +206,8 @@ impl<S: Socket> Scheduler<S> {
             light: LightRate::default(),
             room: Room::new(limits.producing_bytes),
             room_is_next: false,
+            follower_is_next: false,
+            needs: Vec::new(),
             turn_began: Moment::START,
             part: visit::TURN.get(),
             turn_left: Duration::ZERO,
@@ -290,6 +331,11 @@ impl<S: Socket> Scheduler<S> {
         self.room.pressure = pressure;
     }
 
+    /// For [`DataPlane::tell_balances`](crate::DataPlane::tell_balances).
+    pub fn followers(&mut self) -> &mut Followers {
+        &mut self.queues.followers
+    }
+
     /// To be called once a turn, before [`Self::serve`].
     pub fn begin_turn(&mut self, now: Moment) {
         let for_visits = self.time_for_visits(now);
@@ -315,7 +361,7 @@ impl<S: Socket> Scheduler<S> {
                 }
             }
         }
-        self.tenants.review(now, |gone| self.queues.0.iter_mut().for_each(|queue| queue.forget_tenant(gone)));
+        self.tenants.review(now, |gone| self.queues.all().for_each(|queue| queue.forget_tenant(gone)));
     }
 
     /// When the driver must next take a turn.
@@ -331,6 +377,7 @@ impl<S: Socket> Scheduler<S> {
             self.probes.first().map(|&(at, _)| at),
             self.outages.deadline(),
             self.intake_deadline(),
+            self.queues.followers.deadline(),
             self.room.window.deadline(self.room.in_flight),
         ])
     }
@@ -346,7 +393,7 @@ impl<S: Socket> Scheduler<S> {
 
     /// Adds what only the scheduler knows to the data plane's answer to a health check.
     pub fn report(&self, load: &mut Load) {
-        let waiting = self.queues[Resource::Room].len();
+        let waiting = self.queues[Resource::Room].len() + self.queues.followers.waiting;
         load.shedding = Shedding { window_bytes: self.room.window.size(), waiting, ..self.counts };
         load.busiest.clone_from(&self.tenants.busiest);
         load.kept_busy = self.tenants.kept_busy.into_iter().max().filter(|&time| time > visit::LONG_VISIT);
@@ -354,11 +401,14 @@ impl<S: Socket> Scheduler<S> {
 
     /// Whether anyone could be visited now.
     fn is_behind(&self) -> bool {
-        !self.queues[Resource::Thread].is_empty() || self.can_call()
+        !self.queues[Resource::Thread].is_empty() || self.next_call().is_some()
     }
 
-    fn can_call(&self) -> bool {
-        !self.queues[Resource::Room].is_empty() && self.room.is_free()
+    /// The queue for room whose first write could go in now. That for the broker's room alternates with the followers'.
+    fn next_call(&self) -> Option<Resource> {
+        let room = (!self.queues[Resource::Room].is_empty()).then_some(Resource::Room);
+        let follower = self.queues.followers.next().map(Resource::Follower);
+        if self.follower_is_next { follower.or(room) } else { room.or(follower) }.filter(|_| self.room.is_free())
     }
 
     /// After any change to a connection, counts its memory again and has it wait for what it now needs.
@@ -400,7 +450,7 @@ impl<S: Socket> Scheduler<S> {
         }
         let (id, is_stranger) = (connection.id, self.tenants[connection.tenant].tenant == Tenant::Strangers);
         self.abandoned.extend(connection.is_asking().then_some(id));
-        let waited_for_room = matches!(connection.state, State::Queued { resource: Resource::Room, .. });
+        let waited_for_room = matches!(connection.state, State::Queued { resource, .. } if resource.is_room());
         if self.skip(slot).is_some() || is_stranger {
             mark!("node: a producer gives up while it waits for room", if waited_for_room);
             self.counts.gave_up += u64::from(waited_for_room);
@@ -434,11 +484,13 @@ impl<S: Socket> Scheduler<S> {
             }
             _ => self.queues[resource].push(key, priority),
         }
+        self.queues.followers.waiting += usize::from(matches!(resource, Resource::Follower(_)));
         self.connections[slot].state = State::Queued { resource, since: now };
     }
 
     fn dequeue(&mut self, now: Moment, resource: Resource) -> Option<Key> {
         let key = self.queues[resource].pop()?;
+        self.queues.followers.waiting -= usize::from(matches!(resource, Resource::Follower(_)));
         let connection = &mut self.connections[key.slot];
         let State::Queued { since, .. } = connection.state else { unreachable!("it was in a queue") };
         connection.allowance.forfeit(now, now - since);
@@ -457,7 +509,10 @@ impl<S: Socket> Scheduler<S> {
     fn withdraw(&mut self, slot: usize) {
         let key = self.key(slot);
         match self.connections[slot].state {
-            State::Queued { resource, .. } => self.queues[resource].remove(key),
+            State::Queued { resource, .. } => {
+ self.queues[resource].remove(key);
+ self.queues.followers.waiting -= usize::from(matches!(resource, Resource::Follower(_)));
+ }
             State::Throttled { until } => _ = self.timers.remove(&(until, Timer::Connection(slot))),
             _ => return,
         }
@@ -468,7 +523,7 @@ impl<S: Socket> Scheduler<S> {
         self.withdraw(slot);
         self.count_input(slot, 0);
         self.leave_intake(slot);
-        self.queues.0.iter_mut().for_each(|queue| queue.forget_connection(slot));
+        self.queues.all().for_each(|queue| queue.forget_connection(slot));
         let Connection { id, tenant, .. } = *self.connections[slot];
         self.tenants[tenant].connections.remove(&id);
         self.strangers.remove(id);
@@ -477,6 +532,7 @@ impl<S: Socket> Scheduler<S> {
     fn suspend(&mut self, tenant: TenantId, is_suspended: bool) {
         self.queues[Resource::Thread].set_suspended(tenant, is_suspended);
         self.queues[Resource::Room].set_suspended(tenant, is_suspended);
+        self.queues.followers.queues.values_mut().for_each(|queue| queue.set_suspended(tenant, is_suspended));
     }
 
     fn disconnect(&mut self, id: ConnectionId, why: io::Error, driver: &mut impl Driver<S>) {

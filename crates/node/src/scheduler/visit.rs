@@ -20,7 +20,7 @@ use shoal_base::{Moment, Threshold, mark, threshold};
 use super::connection::{Resource, State};
 use super::fair_queue::{Key, Priority};
 use super::tenants::TenantId;
-use super::{Driver, Incoming, Lap, SMALL_REQUEST, Scheduler, Socket, Tenant, Timer};
+use super::{Driver, Incoming, Lap, Queues, SMALL_REQUEST, Scheduler, Socket, Tenant, Timer};
 
 /// What all clients together get of a turn, for their replies and their visits. The one that is under way is finished.
 pub const TURN: Threshold<Duration> =
@@ -83,17 +83,21 @@ impl<S: Socket> Scheduler<S> {
         self.abandoned.drain(..).for_each(|id| driver.give_up(id));
         self.look_for_acknowledgements(now, driver);
         self.give_places(now, driver);
+        self.review_followers(now, driver);
         while self.is_behind() && !self.turn_left.is_zero() {
             // The two queues alternate, so that neither can keep the thread from the other.
             self.room_is_next = !self.room_is_next;
-            let is_called =
-                self.can_call() && (self.room_is_next || self.queues[Resource::Thread].is_empty());
-            let resource = if is_called { Resource::Room } else { Resource::Thread };
+            let call = self.next_call().filter(|_| self.room_is_next || self.queues[Resource::Thread].is_empty());
+            self.follower_is_next ^= call.is_some();
+            if let Some(Resource::Follower(id)) = call {
+                self.queues.followers.note_called(id);
+            }
+            let resource = call.unwrap_or(Resource::Thread);
             let key = self.dequeue(now, resource).expect("someone waits");
             // Both arrive while the kernel reads this one's socket.
             self.queues[resource].peek().into_iter().for_each(|next| self.prefetch(next));
             driver.expect(self.connections[key.slot].id);
-            let outcome = self.visit(now, key, is_called, driver);
+            let outcome = self.visit(now, key, call, driver);
             let Lap { here, elsewhere } = driver.lap(&mut self.connections[key.slot].socket);
             match self.connections[key.slot].socket.is_away() {
                 true => self.charge(now, key, here, elsewhere + OVERHEAD),
@@ -117,12 +121,12 @@ impl<S: Socket> Scheduler<S> {
         parts.into_values().for_each(|(key, part)| self.charge(now, key, part, Duration::ZERO));
     }
 
-    /// Reads at most once, and hands over a few requests. `is_called` says that it has waited for room.
+    /// Reads at most once, and hands over a few requests. `call` is the room that it has waited for.
     fn visit(
         &mut self,
         now: Moment,
         key: Key,
-        is_called: bool,
+        call: Option<Resource>,
         driver: &mut impl Driver<S>,
     ) -> io::Result<()> {
         let is_stranger = self.tenants[key.tenant].tenant == Tenant::Strangers;
@@ -169,15 +173,16 @@ impl<S: Socket> Scheduler<S> {
                     connection.muted_until = now + delay;
                     // A delay that is finer than the clock would be asked for again and again.
                     let delay = connection.muted_until - now;
-                    if delay.is_zero() && self.admit(now, key, &request, is_called) {
+                    let admitted = delay.is_zero().then(|| self.admit(now, key, &mut request, call, driver));
+                    if admitted == Some(Ok(())) {
                         bytes_left = bytes_left.saturating_sub(request.memory());
                         driver.handle(self.connections[key.slot].id, request);
                         continue;
                     }
                     self.connections[key.slot].next = Some(Ok(Incoming::Request(request)));
-                    if delay.is_zero() {
+                    if let Some(Err(room)) = admitted {
                         self.counts.held += 1;
-                        self.enqueue(now, key.slot, Resource::Room, self.priority(now, key.slot));
+                        self.enqueue(now, key.slot, room, self.priority(now, key.slot));
                         return Ok(());
                     }
                 }
@@ -217,17 +222,27 @@ impl<S: Socket> Scheduler<S> {
         debt.min(at - now)
     }
 
-    /// Counts the request as unanswered, unless it must wait for room.
-    fn admit(&mut self, now: Moment, key: Key, request: &Request, is_called: bool) -> bool {
+    /// Counts the request as unanswered, or says what room it must wait for.
+    fn admit(&mut self, now: Moment, key: Key, request: &mut Request, call: Option<Resource>, driver: &mut impl Driver<S>) -> Result<(), Resource> {
         let (connection, cost) = (&mut self.connections[key.slot], request.memory());
         if request.pipelines() {
-            let queue = &mut self.queues[Resource::Room];
+            let (Queues { room: queue, followers, .. }, is_called) = (&mut self.queues, call.is_some());
+            let is_light = || self.light.covers(now, &connection.allowance, cost);
+            self.needs.clear();
+            if !followers.has_to_spare(request.frame_bytes() as u64) {
+                driver.followers_of(request, &mut self.needs);
+                let has_right_of_way = matches!(call, Some(Resource::Follower(_))) || is_light();
+                if let Some(follower) = followers.obstacle(&self.needs, has_right_of_way) {
+                    mark!("node: a write waits for room at a follower");
+                    return Err(Resource::Follower(follower));
+                }
+            }
             if !self.room.is_open() {
-                return false;
+                return Err(Resource::Room);
             }
             if is_called || !(self.room.is_free() && queue.is_empty()) {
-                if !is_called && !self.light.covers(now, &connection.allowance, cost) {
-                    return false;
+                if !is_called && !is_light() {
+                    return Err(Resource::Room);
                 }
                 mark!("node: a light producer passes the queue for room", if !is_called);
                 self.counts.passed += u64::from(!is_called);
@@ -235,11 +250,12 @@ impl<S: Socket> Scheduler<S> {
                 queue.charge_tenant(key.tenant, cost as u64);
             }
             self.room.admit(cost);
+            followers.admit(key, request, &self.needs);
         }
         self.light.spend(now, &mut connection.allowance, cost, request.pipelines());
         connection.begin(now, request);
         self.leave_intake(key.slot);
-        true
+        Ok(())
     }
 
     fn charge(&mut self, now: Moment, key: Key, here: Duration, elsewhere: Duration) {

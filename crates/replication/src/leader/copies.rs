@@ -4,7 +4,7 @@ use shoal_base::{NewBatch, Offset, mark};
 
 use super::Leader;
 use crate::context::Context;
-use crate::notice::{Refusal, Waiter};
+use crate::notice::{Refusal, Writer};
 
 impl Leader {
     /// The source has checked their sequences and their transactions. The log learns of both from the batches, as a follower's does.
@@ -13,7 +13,7 @@ impl Leader {
         cx: &mut Context,
         log_end: Offset,
         batches: Vec<NewBatch>,
-        waiter: Waiter,
+        writer: Writer,
     ) -> Result<(), Refusal> {
         cx.may_take(self.id, batches.iter().map(|batch| batch.len()).sum())?;
         self.begin_write(cx)?;
@@ -25,7 +25,7 @@ impl Leader {
         for (at, batch) in batches.into_iter().enumerate() {
             let base_offset = batch.header().base_offset();
             mark!("replication: a leader appends after a gap", if base_offset > cx.log(self.id).end());
-            self.push(cx, batch, base_offset, (at == last).then_some(waiter));
+            self.push(cx, batch, base_offset, (at == last).then_some(writer));
         }
         Ok(())
     }

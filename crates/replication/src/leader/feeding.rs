@@ -96,6 +96,9 @@ impl Leader {
             peer.send_batch(cx.now.at, *session, high_watermark, batch);
             (*sent, *told) = (batch.header().end_offset(), high_watermark);
         }
+        let bytes = batches.iter().map(|batch| batch.len()).sum();
+        let paid = follower.unsent.min(bytes as u64);
+        (follower.unsent, peer.dues.unsent) = (follower.unsent - paid, peer.dues.unsent.saturating_sub(paid));
         tell_transactions(cx, to, *session, from..*sent);
         if batches.iter().any(|it| it.header().is_thinned()) {
             tell_checksums(cx, to, *session, from..*sent);
@@ -103,7 +106,6 @@ impl Leader {
         if let Some(peer) = cx.broker.links.peer(to).filter(|_| *sent >= epoch_start) {
             peer.ask_to_confirm(cx.now.at, *session, *sent);
         }
-        let bytes = batches.iter().map(|batch| batch.len()).sum();
         let more = *sent < end && !batches.is_empty();
         if follower.is_full && !more {
             follower.feed = Feed::Ended { session: *session, sent: *sent, told: *told };

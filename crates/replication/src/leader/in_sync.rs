@@ -14,7 +14,7 @@ use crate::context::Context;
 use crate::message::{FromLeader, Message};
 use crate::notice::Refusal;
 use crate::timeouts::{
-    ASK_AGAIN, ASK_AGAIN_AT_LEISURE, LOST_FOR_GOOD, NEW_SESSION, PROMPT, SLOW, UNREACHABLE, WRITE_TIMEOUT,
+    ASK_AGAIN, ASK_AGAIN_AT_LEISURE, LOST_FOR_GOOD, NEW_SESSION, PROMPT, REVIEW, SLOW, UNREACHABLE, WRITE_TIMEOUT,
 };
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -36,6 +36,7 @@ impl Leader {
         }
         self.tell_high_watermark(cx);
         self.give_up_if_stuck(cx, &lags);
+        self.count_unsent(cx);
 
         // An arriving copy that still answers confirms no write.
         let mut awaited = self.followers.iter().zip(&lags).filter(|(follower, _)| follower.counts());
@@ -173,7 +174,7 @@ impl Leader {
         // A third copy is worth waiting for. Whether one broker is to blame is for the controller to say.
         let longest = cx.image.settings().longest_follower_lag;
         // A follower can be on time in each of a write's two rounds, and still have it fail.
-        let is_write_failing = self.writes.longest_wait(cx.now.at) > WRITE_TIMEOUT - SLOW;
+        let is_write_failing = self.writes.fail_within(cx.now.at, SLOW);
         let timeouts = match (follower.replica_state, &follower.feed) {
             (ReplicaState::Trusted, Feed::Streaming { .. }) if is_write_failing => longest.min(SLOW),
             (ReplicaState::Trusted, Feed::Streaming { .. }) => longest,
@@ -244,25 +245,55 @@ impl Leader {
         let counted = self.followers.iter().zip(lags).filter(|(follower, _)| follower.counts());
         // A follower's lag starts afresh when it restarts or when we stall, and a client's wait does not.
         let oldest_write = self.writes.longest_wait(cx.now.at);
-        let followers_lag = counted.map(|(_, &lag)| lag).max().unwrap_or_default();
+        let followers_lag = counted.clone().map(|(_, &lag)| lag).max().unwrap_or_default();
         let own_lag = self.own.lag(&cx.clock).unwrap_or_default();
         let is_overdue = followers_lag.max(own_lag).max(oldest_write) > WRITE_TIMEOUT;
         self.writes.write_stall.review(cx.now.at, is_overdue);
-        self.writes.stuck = self.followers.isr_size() < self.followers.safe_isr || is_overdue;
+        // A quiet partition's write may be far back in the queue of a link that delivers.
+        let mut is_queued = |follower: &Progress| is_queued(cx, follower);
+        let is_in_a_queue = is_overdue
+            && own_lag <= WRITE_TIMEOUT
+            && counted.clone().any(|(follower, _)| is_queued(follower))
+            && counted.clone().all(|(follower, &lag)| lag <= WRITE_TIMEOUT || is_queued(follower));
+        let makes_progress = is_in_a_queue || cx.now.at - self.writes.moved_at <= WRITE_TIMEOUT;
+        mark!("replication: a write waits on while its partition makes progress", if is_overdue && makes_progress);
+        self.writes.stuck = self.followers.isr_size() < self.followers.safe_isr || is_overdue && !makes_progress;
         if self.writes.stuck {
             // The answer must agree with the ISR that clients are told, in which a fenced or full follower can stay.
             let is_too_small = self.followers.isr_size() < self.followers.min_isr;
             let refusal = if is_too_small { Refusal::TooFewReplicasAfterAppend } else { Refusal::Overdue };
             self.fail_waiting(cx, refusal);
+        } else if is_overdue {
+            self.writes.expire(cx);
+        }
+    }
+
+    /// A partition that is stuck takes no more, and must not hold back the others that share its follower.
+    fn count_unsent(&mut self, cx: &mut Context) {
+        let log_end = cx.log(self.id).end();
+        for follower in self.followers.iter_mut().filter(|follower| follower.unsent > 0) {
+            if !follower.counts() || matches!(follower.feed, Feed::Streaming { sent, .. } if sent == log_end) {
+                follower.unsent = 0;
+            } else if let Some(peer) = cx.broker.links.peer(follower.broker).filter(|_| !self.writes.stuck) {
+                peer.dues.unsent += follower.unsent;
+            }
         }
     }
 }
 
-/// How long a follower has kept this partition waiting. A link that is already silent need not be waited
+/// How long a follower has kept this partition waiting. A link that is already silent or jammed need not be waited
 /// out again for each partition.
 fn lag(cx: &mut Context, follower: &Progress) -> Duration {
     let Some(lag) = follower.durability.lag(&cx.clock) else { return Duration::ZERO };
-    cx.broker.links.peer(follower.broker).map_or(lag, |peer| lag.max(peer.silence(&cx.clock)))
+    let Some(peer) = cx.broker.links.peer(follower.broker) else { return lag };
+    let jammed_for = if peer.dues.balance.is_jammed { cx.clock.since(Moment::START) } else { Duration::ZERO };
+    lag.max(peer.silence(&cx.clock)).max(jammed_for.min(WRITE_TIMEOUT + REVIEW))
+}
+
+fn is_queued(cx: &mut Context, follower: &Progress) -> bool {
+    let peer = cx.broker.links.peer(follower.broker);
+    matches!(follower.feed, Feed::Streaming { .. })
+        && peer.is_some_and(|peer| peer.delivers_late(cx.now.at, WRITE_TIMEOUT - SLOW))
 }
 
 /// A follower that is in session and still talks to us is overloaded, and would be for any other leader too.

@@ -57,7 +57,7 @@ impl Leader {
             // They would open another transaction, about which nobody has asked the coordinator.
             self.writes.give_up_doubted_of(cx, marker.producer.id);
             if self.followers.can_take_writes() || self.writes.stuck || !self.followers.can_commit() {
-                return self.take(cx, batch, SequenceCheck::Next, waiter);
+                return self.take(cx, batch, SequenceCheck::Next, waiter.into());
             }
             // Readers need not wait for the topic's minimum. The coordinator keeps its decision until that has the marker.
             self.watch(cx);
@@ -98,6 +98,6 @@ impl Leader {
     pub fn await_log_end(&mut self, cx: &mut Context, waiter: Waiter) -> Result<(), Refusal> {
         let end_offset = cx.log(self.id).end();
         let all = SequenceCheck::Duplicate { base_offset: end_offset, end_offset, max_timestamp: -1 };
-        self.take(cx, NewBatch::empty(), all, waiter)
+        self.take(cx, NewBatch::empty(), all, waiter.into())
     }
 }

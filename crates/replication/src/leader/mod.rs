@@ -49,7 +49,7 @@ use self::usage::UsageCounter;
 use self::writes::Writes;
 use crate::context::{AfterSync, Context};
 use crate::link::confirmations::Point;
-use crate::notice::{Notice, Refusal, Waiter, Written};
+use crate::notice::{Notice, Refusal, Writer, Written};
 
 /// The time that an earlier leader has to send what it has gathered for reads that arrived while it led.
 const OUTLIVED_AFTER: Duration = Duration::from_secs(1);
@@ -142,21 +142,21 @@ impl Leader {
         cx: &mut Context,
         batch: NewBatch,
         check: SequenceCheck,
-        waiter: Waiter,
+        writer: Writer,
     ) -> Result<(), Refusal> {
         self.begin_write(cx)?;
         match check {
-            SequenceCheck::Next => self.push(cx, batch, cx.log(self.id).end(), Some(waiter)),
+            SequenceCheck::Next => self.push(cx, batch, cx.log(self.id).end(), Some(writer)),
             SequenceCheck::Duplicate { base_offset, end_offset: end, max_timestamp } => {
                 let log_start = self.settled_start(cx, cx.log(self.id), cx.now.at);
                 let written = Written { base_offset, max_timestamp, is_new: false, log_start };
-                self.writes.add_retry(cx, end, waiter, written);
+                self.writes.add_retry(cx, end, writer, written);
             }
             // Some producers give up for good on these answers, and a deposed leader would give them wrongly.
             SequenceCheck::OutOfOrder => {
-                cx.refuse_once_confirmed(self.id, waiter, Refusal::OutOfOrderSequence)
+                cx.refuse_once_confirmed(self.id, writer.waiter, Refusal::OutOfOrderSequence)
             }
-            SequenceCheck::Unknowable => cx.refuse_once_confirmed(self.id, waiter, Refusal::EvictedProducer),
+            SequenceCheck::Unknowable => cx.refuse_once_confirmed(self.id, writer.waiter, Refusal::EvictedProducer),
             SequenceCheck::Reused => return Err(Refusal::ReusedSequence),
             SequenceCheck::OutsideTransaction => return Err(Refusal::OutsideTransaction),
             SequenceCheck::StaleEpoch => return Err(Refusal::StaleProducerEpoch),
@@ -168,15 +168,22 @@ impl Leader {
         if self.lacks_replicas() {
             return Err(Refusal::TooFewReplicas);
         }
-        if self.writes.stuck {
+        if self.writes.stuck || cx.broker.links.has_jam && self.awaits_a_jam(cx) {
             return Err(Refusal::Overdue);
         }
         self.watch(cx);
         Ok(())
     }
 
+    /// A partition with nothing outstanding takes one more write, for whose sake the jammed follower may be dropped.
+    fn awaits_a_jam(&self, cx: &mut Context) -> bool {
+        let mut counted = self.followers.iter().filter(|follower| follower.counts());
+        cx.log(self.id).committed() < cx.log(self.id).end()
+            && counted.any(|it| cx.broker.links.peer(it.broker).is_some_and(|peer| peer.dues.balance.is_jammed))
+    }
+
     /// Followers get the batch before our own disk has it, so all sync at the same time.
-    fn push(&mut self, cx: &mut Context, batch: NewBatch, base_offset: Offset, waiter: Option<Waiter>) {
+    fn push(&mut self, cx: &mut Context, batch: NewBatch, base_offset: Offset, writer: Option<Writer>) {
         let log = cx.log(self.id);
         let (log_end, high_watermark, now) = (log.end(), log.committed(), cx.now.at);
         let log_start = self.settled_start(cx, log, now);
@@ -191,18 +198,22 @@ impl Leader {
         for follower in self.followers.iter_mut() {
             follower.durability.records.owe(end, now);
             let is_awaited = follower.counts();
-            if let Feed::Streaming { session, sent, told } = &mut follower.feed
-                && let Some(peer) = cx.broker.links.peer(follower.broker)
-            {
+            let Some(peer) = cx.broker.links.peer(follower.broker) else { continue };
+            if let Feed::Streaming { session, sent, told } = &mut follower.feed {
                 if *sent != log_end {
                     cx.broker.pace.note_missed(batch.len());
-                } else if peer.has_room() {
+                } else if peer.has_room() && (is_awaited || !peer.dues.balance.is_overdrawn()) {
                     peer.push_batch(now, *session, high_watermark, &batch);
                     (*sent, *told) = (end, high_watermark);
+                    continue;
                 } else {
                     mark!("replication: a link's window is full");
                     if is_awaited { peer.overflow(self.id) } else { peer.fall_behind(self.id) }
                 }
+            }
+            if is_awaited {
+                follower.unsent += batch.len() as u64;
+                peer.dues.unsent += batch.len() as u64;
             }
         }
         if self.followers.safe_isr == 1 {
@@ -212,7 +223,7 @@ impl Leader {
         cx.after_sync(AfterSync::LeaderHolds(self.id, self.epoch, end));
         self.own.records.owe(end, now);
         let written = Written { base_offset, max_timestamp, is_new: true, log_start };
-        waiter.into_iter().for_each(|waiter| self.writes.add(cx, end, waiter, written));
+        writer.into_iter().for_each(|writer| self.writes.add(cx, end, writer, written));
     }
 
     /// A hint that a copy will soon have synced more.
@@ -293,6 +304,7 @@ impl Leader {
         );
         self.committed_within = (Some(self.epoch), high_watermark.max(self.delegation.until));
         cx.disk.store.commit(self.id, high_watermark);
+        self.writes.moved_at = cx.now.at;
         self.tell_followers_with_readers(cx, high_watermark);
         cx.notices.push_back(Notice::Readable(self.id));
         let saved = cx.disk.store.save_commit(self.id);

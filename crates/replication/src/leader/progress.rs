@@ -97,6 +97,8 @@ pub struct Progress {
     pub joining: bool,
     pub matching: Option<Box<Matching>>,
     pub feed: Feed,
+    /// Its part of [`Dues::unsent`](crate::link::delivery::Dues::unsent).
+    pub unsent: u64,
     /// It said so when it last opened a session. Before its first, the metadata says.
     pub is_full: bool,
     /// As of its last session.
@@ -138,6 +140,7 @@ impl Progress {
             joining: false,
             matching: None,
             feed: Feed::None,
+            unsent: 0,
             is_full,
             unstored_from: None,
             is_damaged: false,

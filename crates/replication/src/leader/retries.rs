@@ -40,7 +40,7 @@ use super::Leader;
 use super::writes::Doubted;
 use crate::context::Context;
 use crate::message::{FromLeader, Message, Session};
-use crate::notice::{Notice, Refusal, SequenceHint, Waiter};
+use crate::notice::{Notice, Refusal, SequenceHint, Writer};
 
 /// What all comparisons of a broker may go through in a second, since writers wait meanwhile.
 const COMPARED_BYTES_A_SECOND: usize = 16 << 20;
@@ -60,7 +60,7 @@ impl Leader {
         cx: &mut Context,
         batch: NewBatch,
         shown: SequenceHint,
-        waiter: Waiter,
+        writer: Writer,
     ) -> Result<(), Refusal> {
         let mut check = self.decide(cx, &batch, shown)?;
         if check == Some(SequenceCheck::Next)
@@ -75,9 +75,9 @@ impl Leader {
             cx.may_take(self.id, batch.len())?;
         }
         if let Some(check) = check {
-            return self.take(cx, batch, check, waiter);
+            return self.take(cx, batch, check, writer);
         }
-        self.writes.doubted.push(Doubted { batch, shown, waiter, since: cx.now.at });
+        self.writes.doubted.push(Doubted { batch, shown, writer, since: cx.now.at });
         self.watch(cx);
         Ok(())
     }
@@ -148,10 +148,10 @@ impl Leader {
 
     /// A read of this log has ended.
     pub fn reexamine(&mut self, cx: &mut Context) {
-        for Doubted { batch, shown, waiter, since } in mem::take(&mut self.writes.doubted) {
+        for Doubted { batch, shown, writer, since } in mem::take(&mut self.writes.doubted) {
             let before = self.writes.doubted.len();
-            if let Err(refusal) = self.append(cx, batch, shown, waiter) {
-                cx.notices.push_back(Notice::Written(waiter, Err(refusal)));
+            if let Err(refusal) = self.append(cx, batch, shown, writer) {
+                cx.notices.push_back(Notice::Written(writer.waiter, Err(refusal)));
             }
             self.writes.doubted[before..].iter_mut().for_each(|again| again.since = since);
         }

@@ -7,7 +7,8 @@ use shoal_base::{Moment, NewBatch, Offset};
 
 use super::write_stall::WriteStall;
 use crate::context::Context;
-use crate::notice::{Notice, Refusal, SequenceHint, Waiter, Written};
+use crate::notice::{Notice, Refusal, SequenceHint, Waiter, Writer, Written};
+use crate::timeouts::WRITE_TIMEOUT;
 
 #[derive(Default)]
 pub struct Writes {
@@ -18,7 +19,9 @@ pub struct Writes {
     pub doubted: Vec<Doubted>,
     /// No later epoch had begun by this round of the read barrier, since a write that was taken then has been committed.
     pub confirmed_round: u64,
-    /// Writes have waited too long, and new ones are refused until that changes.
+    /// When a record was last committed or acknowledged.
+    pub moved_at: Moment,
+    /// Writes have waited too long for any progress, and new ones are refused until that changes.
     pub stuck: bool,
     pub write_stall: WriteStall,
 }
@@ -28,15 +31,23 @@ struct Waiting {
     waiter: Waiter,
     written: Written,
     since: Moment,
+    expires_at: Moment,
     /// The broker's last round of the [read barrier](crate::barrier) when it was taken.
     round: u64,
+}
+
+impl Waiting {
+    fn new(cx: &Context, end: Offset, Writer { waiter, timeout }: Writer, written: Written) -> Self {
+        let (since, round) = (cx.now.at, cx.broker.rounds.last());
+        Self { end, waiter, written, since, expires_at: since + timeout.max(WRITE_TIMEOUT), round }
+    }
 }
 
 /// A batch that waits for its original to come from the disk.
 pub struct Doubted {
     pub batch: NewBatch,
     pub shown: SequenceHint,
-    pub waiter: Waiter,
+    pub writer: Writer,
     pub since: Moment,
 }
 
@@ -53,23 +64,30 @@ impl Writes {
         self.waiting.iter().map(|write| now - write.since).max().unwrap_or_default()
     }
 
+    /// Whether some write fails within this time, unless its partition makes progress or it is acknowledged.
+    pub fn fail_within(&self, now: Moment, time: Duration) -> bool {
+        let fails_at = |write: &Waiting| write.expires_at.min(write.since.max(self.moved_at) + WRITE_TIMEOUT);
+        self.waiting.iter().any(|write| fails_at(write) < now + time)
+    }
+
+    /// Refuses those whose writers wait no longer. They stay in the log.
+    pub fn expire(&mut self, cx: &mut Context) {
+        let has_expired = |write: &Waiting| write.expires_at < cx.now.at;
+        let expired = self.waiting.iter().filter(|write| has_expired(write));
+        cx.notices.extend(expired.map(|write| Notice::Written(write.waiter, Err(Refusal::Overdue))));
+        self.waiting.retain(|write| !has_expired(write));
+    }
+
     /// For a batch that has just been appended.
-    pub fn add(&mut self, cx: &Context, end: Offset, waiter: Waiter, written: Written) {
+    pub fn add(&mut self, cx: &Context, end: Offset, writer: Writer, written: Written) {
         assert!(self.waiting.back().map_or(self.acknowledged, |last| last.end) < end, "writes wait in order");
-        self.waiting.push_back(Waiting {
-            end,
-            waiter,
-            written,
-            since: cx.now.at,
-            round: cx.broker.rounds.last(),
-        });
+        self.waiting.push_back(Waiting::new(cx, end, writer, written));
     }
 
     /// A retry waits as long as its original.
-    pub fn add_retry(&mut self, cx: &mut Context, end: Offset, waiter: Waiter, written: Written) {
+    pub fn add_retry(&mut self, cx: &mut Context, end: Offset, writer: Writer, written: Written) {
         let place = self.waiting.partition_point(|earlier| earlier.end <= end);
-        let (since, round) = (cx.now.at, cx.broker.rounds.last());
-        self.waiting.insert(place, Waiting { end, waiter, written, since, round });
+        self.waiting.insert(place, Waiting::new(cx, end, writer, written));
         self.acknowledge(cx);
     }
 
@@ -82,7 +100,7 @@ impl Writes {
 
     pub fn acknowledge_until(&mut self, cx: &mut Context, known: Offset) {
         if known > self.acknowledged {
-            (self.acknowledged, self.stuck) = (known, false);
+            (self.acknowledged, self.stuck, self.moved_at) = (known, false, cx.now.at);
             self.acknowledge(cx);
         }
     }
@@ -101,7 +119,7 @@ impl Writes {
 
     pub fn fail(&mut self, cx: &mut Context, refusal: Refusal) {
         let waiters =
-            self.waiting.drain(..).map(|it| it.waiter).chain(self.doubted.drain(..).map(|it| it.waiter));
+            self.waiting.drain(..).map(|it| it.waiter).chain(self.doubted.drain(..).map(|it| it.writer.waiter));
         cx.notices.extend(waiters.map(|waiter| Notice::Written(waiter, Err(refusal))));
     }
 
@@ -109,12 +127,12 @@ impl Writes {
         let is_its =
             |it: &mut Doubted| it.batch.header().sequence().is_some_and(|it| it.producer == producer);
         let its = self.doubted.extract_if(.., is_its);
-        cx.notices.extend(its.map(|it| Notice::Written(it.waiter, Err(Refusal::Overdue))));
+        cx.notices.extend(its.map(|it| Notice::Written(it.writer.waiter, Err(Refusal::Overdue))));
     }
 
     /// Refuses the batches that have waited longer for their originals.
     pub fn give_up_doubted(&mut self, cx: &mut Context, timeouts: Duration) {
         let overdue = self.doubted.extract_if(.., |it| cx.now.at - it.since > timeouts);
-        cx.notices.extend(overdue.map(|it| Notice::Written(it.waiter, Err(Refusal::Overdue))));
+        cx.notices.extend(overdue.map(|it| Notice::Written(it.writer.waiter, Err(Refusal::Overdue))));
     }
 }

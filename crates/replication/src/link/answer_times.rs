@@ -150,6 +150,11 @@ impl AnswerTimes {
         self.longest.take()
     }
 
+    /// When this decider sent the oldest bytes that are unconfirmed, whatever has been excused.
+    pub fn oldest_send(&self) -> Option<Moment> {
+        self.samples.front().map(|&(_, at)| at)
+    }
+
     /// Since when it has owed this decider the oldest answer.
     pub fn oldest(&self) -> Option<Moment> {
         let oldest = self.samples.front().map(|&(_, at)| at).into_iter().chain(self.probe).min()?;

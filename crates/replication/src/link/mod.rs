@@ -4,6 +4,7 @@ mod answer_times;
 pub mod backlog;
 pub mod channels;
 pub mod confirmations;
+pub mod delivery;
 mod frames;
 pub mod harm;
 mod laggards;
@@ -13,7 +14,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use rustc_hash::FxHashMap;
-use shoal_base::{BrokerId, Decider, Incarnation};
+use shoal_base::{BrokerId, Decider, Incarnation, Moment};
 use shoal_metadata::Image;
 
 pub(crate) use answer_times::{AnswerTimes, Timing};
@@ -22,6 +23,7 @@ pub(crate) use frames::{Append, BadFrame, FrameReader, FrameWriter, is_joinable}
 pub(crate) use peer::Peer;
 
 use self::channels::Way;
+use self::delivery::Deliveries;
 use crate::message::Message;
 use crate::notice::{LinkId, Output};
 use crate::switchboard::post::{Greeting, Order};
@@ -33,11 +35,15 @@ pub struct Links {
     peers: BTreeMap<BrokerId, Peer>,
     ends: FxHashMap<LinkId, BrokerId>,
     orders: Vec<Order>,
+    deliveries: Deliveries,
+    /// Whether any peer [is jammed](delivery::Balance::is_jammed).
+    pub has_jam: bool,
 }
 
 impl Links {
-    pub fn new(decider: Decider) -> Self {
-        Self { decider, peers: BTreeMap::new(), ends: FxHashMap::default(), orders: Vec::new() }
+    pub fn new(decider: Decider, deliveries: Deliveries) -> Self {
+        let (peers, ends, orders) = Default::default();
+        Self { decider, peers, ends, orders, deliveries, has_jam: false }
     }
 
     /// It leaves with the next poll.
@@ -83,7 +89,8 @@ impl Links {
             Some(broker.registration.sender())
         };
         let gone: Vec<_> = self.peers.extract_if(.., |&id, peer| current(id) != Some(peer.who)).collect();
-        for (_, mut peer) in gone {
+        for (id, mut peer) in gone {
+            self.deliveries.lock().remove(&id);
             let (Some(link), who) = (peer.link(), peer.who) else { continue };
             // We merely share nothing any more, and our last words may say why.
             if image.is_live(who.id) {
@@ -152,6 +159,20 @@ impl Links {
 
     pub fn need_review(&self) -> bool {
         self.peers.values().any(Peer::needs_review)
+    }
+
+    /// Tells the broker's accounts what this decider owes each peer, and learns their balances.
+    pub fn exchange_dues(&mut self, now: Moment) {
+        let mut accounts = None;
+        self.has_jam = false;
+        for (&id, peer) in &mut self.peers {
+            let in_flight = peer.link.as_ref().map_or(0, |link| link.sent - link.credited);
+            if peer.dues.has_news(in_flight) || peer.has_backlog() {
+                let account = accounts.get_or_insert_with(|| self.deliveries.lock()).entry(id).or_default();
+                account.exchange(now, self.decider, &mut peer.dues, in_flight);
+                self.has_jam |= peer.dues.balance.is_jammed;
+            }
+        }
     }
 
     pub fn flush(&mut self, outputs: &mut Vec<Output>) {

@@ -14,6 +14,7 @@ use super::answer_times::AnswerTimes;
 use super::backlog::Backlog;
 use super::channels::{ByChannel, Channel};
 use super::confirmations::Point;
+use super::delivery::Dues;
 use super::harm::Harm;
 use crate::message::{FromFollower, FromLeader, Message, Session};
 use crate::notice::LinkId;
@@ -67,6 +68,7 @@ pub struct Peer {
     /// When its last rest ends, and which of [`RESTS`] that is.
     rest: Option<(Moment, usize)>,
     pub harm: Harm,
+    pub dues: Dues,
 }
 
 /// All that ends with a connection.
@@ -125,6 +127,7 @@ impl Peer {
             dropped: None,
             rest: None,
             harm: Harm::default(),
+            dues: Dues::default(),
         };
         peer.dial_after(now, Duration::ZERO);
         peer
@@ -177,6 +180,12 @@ impl Peer {
 
     pub fn has_room(&self) -> bool {
         self.link.as_ref().is_some_and(|link| link.sent - link.credited < link.window())
+    }
+
+    /// Whether it confirms batches, but only this long after they were sent.
+    pub fn delivers_late(&self, now: Moment, by: Duration) -> bool {
+        let oldest = self.link.as_ref().and_then(|link| link.answer_times.oldest_send());
+        oldest.is_some_and(|at| now - at > by) && self.dues.confirmed_at.is_some_and(|at| now - at <= by)
     }
 
     /// Nothing is confirmed until it is [asked to](Self::ask_to_confirm).
@@ -248,7 +257,11 @@ impl Peer {
 
     pub fn credit(&mut self, now: Moment, bytes: usize) {
         if let Some(link) = &mut self.link {
-            link.credited = link.credited.saturating_add(bytes as u64).min(link.sent);
+            let bytes = (bytes as u64).min(link.sent - link.credited);
+            link.credited += bytes;
+            if bytes > 0 {
+                self.dues.note_confirmed(bytes);
+            }
             link.answer_times.note_credit(now, link.credited, link.sent);
             link.backlog.note_credit(now, link.credited);
             self.on_trial_since.take_if(|_| now - link.since >= TRIAL);

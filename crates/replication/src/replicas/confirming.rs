@@ -37,9 +37,9 @@ impl Replicas {
         channel: usize,
         count: u64,
     ) -> Result<(), BadFrame> {
-        let Some(channel) = self.cx.broker.links.peer(from).and_then(|peer| peer.channel(channel)) else {
-            return Ok(());
-        };
+        let Some(peer) = self.cx.broker.links.peer(from) else { return Ok(()) };
+        peer.dues.note_confirmed(0);
+        let Some(channel) = peer.channel(channel) else { return Ok(()) };
         self.points.extend(channel.awaited.take(count)?);
         // The last point of a log stands for those before it, so a busy log is committed once for the whole frame.
         for points in self.points.rchunks(LOOK_AHEAD) {

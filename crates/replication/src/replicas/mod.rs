@@ -224,6 +224,7 @@ impl Replicas {
         self.send_questions();
         outputs.extend(self.take_owed_compactions().map(Output::Ask));
         outputs.extend(self.jobs.drain(..).map(Output::Disk));
+        self.cx.broker.links.exchange_dues(now.at);
         self.cx.broker.links.flush(outputs);
         if self.review_at.is_none() && self.needs_review() {
             self.review_at = Some(self.cx.seat.next_beat(now.at, REVIEW));

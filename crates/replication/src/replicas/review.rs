@@ -45,6 +45,7 @@ impl Replicas {
         self.catch_up.review(&mut self.cx, &mut self.roles);
 
         let mut asks = Asks::default();
+        self.cx.broker.links.peers().for_each(|peer| peer.dues.unsent = 0);
         let mut watched = std::mem::take(&mut self.cx.watched);
         if self.cx.now.at - self.unparked_at >= ASK_AGAIN {
             self.unparked_at = self.cx.now.at;

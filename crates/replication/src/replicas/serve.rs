@@ -7,7 +7,7 @@ use shoal_storage::Log;
 use super::Replicas;
 use crate::context::Context;
 use crate::leader::Leader;
-use crate::notice::{Notice, Refusal, SequenceHint, Waiter};
+use crate::notice::{Notice, Refusal, SequenceHint, Waiter, Writer};
 use crate::role::Role;
 
 pub struct Leading<'a> {
@@ -35,15 +35,15 @@ impl Replicas {
         self.cx.image.broker(self.cx.me.id).filter(|broker| broker.incarnation() == self.cx.me.incarnation)
     }
 
-    /// On `Ok`, exactly one [`Notice::Written`] follows, within a few seconds.
+    /// On `Ok`, exactly one [`Notice::Written`] follows, within a few seconds or the writer's time-out.
     pub fn append(
         &mut self,
         now: Now,
         id: PartitionId,
         batch: NewBatch,
-        waiter: Waiter,
+        writer: impl Into<Writer>,
     ) -> Result<(), Refusal> {
-        self.append_shown(now, id, batch, SequenceHint::None, waiter)
+        self.append_shown(now, id, batch, SequenceHint::None, writer.into())
     }
 
     /// As [`Self::append`], for a batch of which more is known than it says.
@@ -53,10 +53,10 @@ impl Replicas {
         id: PartitionId,
         batch: NewBatch,
         shown: SequenceHint,
-        waiter: Waiter,
+        writer: Writer,
     ) -> Result<(), Refusal> {
         let (leader, cx) = self.leader(now, id)?;
-        leader.append(cx, batch, shown, waiter)
+        leader.append(cx, batch, shown, writer)
     }
 
     /// As [`Self::append`]. Whether the log has the marker already is for the caller to find out.
@@ -84,10 +84,10 @@ impl Replicas {
         id: PartitionId,
         log_end: Offset,
         batches: Vec<NewBatch>,
-        waiter: Waiter,
+        writer: Writer,
     ) -> Result<(), Refusal> {
         let (leader, cx) = self.leader(now, id)?;
-        leader.append_copies(cx, log_end, batches, waiter)
+        leader.append_copies(cx, log_end, batches, writer)
     }
 
     pub fn leading(&self, id: PartitionId) -> Result<Leading<'_>, Refusal> {

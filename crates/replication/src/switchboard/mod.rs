@@ -91,6 +91,10 @@ impl Switchboard {
     }
 
     /// Every decider must be given the same image next, before anything else happens.
+    pub fn deliveries(&self) -> &crate::Deliveries {
+        &self.common.deliveries
+    }
+
     pub fn handle_image(&mut self, image: &Image, delta: &Delta) {
         let earlier = std::mem::replace(&mut self.image, image.clone());
         if partners::may_differ(self.me.id, &earlier, image, delta) {

@@ -9,7 +9,7 @@ use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::time::Duration;
 
 use mio::Registry;
-use shoal_base::{Moment, Now};
+use shoal_base::{BrokerId, Moment, Now};
 use shoal_node::clients::{self, Moves};
 use shoal_node::{
     ClientLimits, ConnectionId, DataInput, DataPlane, Driver, Expected, Incoming, Lap, Origin, Recompression,
@@ -51,6 +51,7 @@ pub trait Plane {
     fn delay_of_unread(&mut self, _: Moment, _: ConnectionId, _head: &[u8], _bytes: usize) -> Duration {
         Duration::ZERO
     }
+    fn followers_of(&self, _: &mut Request, _: &mut Vec<(BrokerId, u64)>) {}
     fn recompression(&mut self, id: ConnectionId, request: &mut Request) -> Option<Recompression>;
 }
 
@@ -65,6 +66,10 @@ impl Plane for DataPlane {
 
     fn delay(&mut self, now: Moment, id: ConnectionId, request: &Request) -> Duration {
         DataPlane::delay(self, now, id, request)
+    }
+
+    fn followers_of(&self, request: &mut Request, all: &mut Vec<(BrokerId, u64)>) {
+        DataPlane::followers_of(self, request, all)
     }
 
     fn delay_of_unread(&mut self, now: Moment, id: ConnectionId, head: &[u8], bytes: usize) -> Duration {
@@ -230,6 +235,10 @@ impl<P: Plane> Driver<Client> for Visitor<'_, P> {
 
     fn delay(&mut self, id: ConnectionId, request: &Request) -> Duration {
         self.plane.delay(self.now.at, id, request)
+    }
+
+    fn followers_of(&mut self, request: &mut Request, all: &mut Vec<(BrokerId, u64)>) {
+        self.plane.followers_of(request, all)
     }
 
     fn delay_of_unread(&mut self, id: ConnectionId, client: &Client) -> Duration {

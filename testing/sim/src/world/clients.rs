@@ -155,6 +155,10 @@ impl Driver<Client<Queues>> for Visitor<'_> {
         self.plane.recompression(id, request)
     }
 
+    fn followers_of(&mut self, request: &mut Request, all: &mut Vec<(BrokerId, u64)>) {
+        self.plane.followers_of(request, all)
+    }
+
     fn delay(&mut self, id: ConnectionId, request: &Request) -> Duration {
         let delay = self.plane.delay(self.now.at, id, request);
         self.has_put_off |= delay >= SHORTEST_REST;

@@ -152,6 +152,8 @@ impl Driver<Pipe> for Turn {
         None
     }
 
+    fn followers_of(&mut self, _: &mut Request, _: &mut Vec<(shoal_base::BrokerId, u64)>) {}
+
     fn delay(&mut self, id: ConnectionId, _: &Request) -> Duration {
         ms(250) * self.indebted.contains(&id).into()
     }
