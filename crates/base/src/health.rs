@@ -16,7 +16,7 @@ pub struct HealthReport {
     pub serial: u64,
     /// The worst of its own late work.
     pub stall: Option<Stall>,
-    /// For so much of a second, costly requests of clients have kept its data thread.
+    /// For so much of a second, costly requests of clients have kept its data thread, or their writes have filled its link.
     pub kept_busy: Option<Duration>,
     /// A partition that it leads has for seconds acknowledged no write, because all were overdue.
     pub fails_writes: bool,

@@ -5,10 +5,10 @@
 
 use std::time::Duration;
 
-use shoal_base::{Moment, Now, earliest};
+use shoal_base::{Moment, Now, earliest, mark};
 
 use crate::clients::{Clients, Threads, Transport};
-use crate::{ConnectionId, DataOutput, DataOutputs, DataPlane, FromData, ParseJob, ToClient};
+use crate::{ConnectionId, DataOutput, DataOutputs, DataPlane, FromData, LinkId, ParseJob, ToClient};
 
 /// The sockets, threads and clock under a data thread.
 pub trait Host: Sized {
@@ -23,6 +23,8 @@ pub trait Host: Sized {
     fn parse(&mut self, job: ParseJob);
     /// Hands the data plane the inputs that have come during the visits, and should not wait for another turn.
     fn take_late_inputs(&mut self, _: Now) {}
+    /// What has been written to the link, and TCP has yet to send. It is zero if that cannot be told.
+    fn backlog(&mut self, link: LinkId) -> usize;
     /// Called just before the poll.
     fn start_timing(&mut self) {}
     /// The thread's time since [`Self::start_timing`].
@@ -59,7 +61,13 @@ pub fn serve<H: Host>(host: &mut H, now: Now, outputs: &mut DataOutputs) -> Resu
     // Work for the disk and for followers comes before answers to clients, since more waits on it.
     for mut output in outputs.work.drain(..) {
         if let DataOutput::Control(FromData::HealthCheck(_, load)) = &mut output {
-            host.parts().clients.scheduler.report(load);
+            let Parts { plane, clients, .. } = host.parts();
+            clients.scheduler.report(load);
+            // Its answers to its peers wait behind its own batches, as they would at any other leader of these partitions.
+            if plane.replicas().switchboard().deliveries().is_main_sender() & clients.scheduler.followers().take_held() {
+                mark!("node: a leader's own load fills its link");
+                load.kept_busy = Some(Duration::from_secs(1));
+            }
         }
         host.carry_out(output)?;
     }
@@ -75,6 +83,10 @@ pub fn serve<H: Host>(host: &mut H, now: Now, outputs: &mut DataOutputs) -> Resu
 }
 
 fn poll(host: &mut impl Host, now: Now, outputs: &mut DataOutputs) {
+    for (peer, link) in host.parts().plane.replicas().switchboard().due_for_a_look(now.at) {
+        let bytes = host.backlog(link) as u64;
+        host.parts().plane.replicas().switchboard().deliveries().note_backlog(peer, bytes);
+    }
     host.start_timing();
     let Parts { plane, clients, .. } = host.parts();
     plane.set_shedding(clients.scheduler.is_shedding());

@@ -158,8 +158,8 @@ impl Partitions {
         self.handle.deciders.syncs.clone()
     }
 
-    pub fn deliveries(&self) -> &shoal_replication::Deliveries {
-        self.switchboard.deliveries()
+    pub fn switchboard(&self) -> &Switchboard {
+        &self.switchboard
     }
 
     pub fn wal(&self) -> &SharedWal {

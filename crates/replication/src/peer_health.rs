@@ -101,8 +101,9 @@ impl Comparison {
         let timed = |peer: &mut Peer| {
             Some(Waits {
                 peer: peer.who.id,
-                longest: peer.answer_times()?.longest_lately(now)?,
-                typical: peer.harm.typical,
+                // A large batch on a narrow link passes for a stall, and is excused.
+                longest: peer.dues.balance.queue.max(peer.answer_times()?.longest_lately(now)?),
+                typical: peer.dues.balance.queue.max(peer.harm.typical),
             })
         };
         let waits: SmallVec<[_; 32]> = links.peers().filter_map(timed).collect();

@@ -37,6 +37,7 @@ mod tasks;
 mod trace;
 mod world;
 
+pub use chaos::overload::Writers;
 pub use chaos::{has_queues, has_transactions};
 pub use check::{Cleanup, Verdict};
 pub use clients::{

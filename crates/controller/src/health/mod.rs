@@ -285,6 +285,11 @@ impl Health {
         resignations.replace_lost_leaders(draft)
     }
 
+    /// Whether its own batches queue, so that it would lead no better.
+    fn is_full(&self, now: Moment, id: BrokerId) -> bool {
+        self.evidence.get(&id).is_some_and(|it| it.has_queue.within(now, LATELY).is_some())
+    }
+
     /// A leader that acknowledges no write gives way where that would help, even if it could not be demoted.
     fn replace_failing_leaders(&self, draft: &mut Draft, resignations: &mut Resignations) {
         let now = draft.now();
@@ -303,7 +308,7 @@ impl Health {
             let is_no_obstacle = |broker| {
                 Some(broker) == partition.leader
                     || draft.is_demoted(broker)
-                    || self.recent_stall(now, broker).is_none()
+                    || self.recent_stall(now, broker).is_none() && !self.is_full(now, broker)
             };
             if let Some(led) = partition.leader.and_then(|leader| led.get_mut(&leader))
                 && partition.in_sync().all(is_no_obstacle)

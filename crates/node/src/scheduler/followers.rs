@@ -31,6 +31,7 @@ pub struct Followers {
     /// The connections in all of those.
     pub waiting: usize,
     last_called: Option<BrokerId>,
+    has_called: bool,
     updated_at: Moment,
     /// The index of the metadata, and whether the writes that wait were last looked at by an earlier one.
     image: (u64, bool),
@@ -78,7 +79,12 @@ impl Followers {
     }
 
     pub fn note_called(&mut self, id: BrokerId) {
-        self.last_called = Some(id);
+        (self.last_called, self.has_called) = (Some(id), true);
+    }
+
+    /// Whether any write has waited since the last call.
+    pub fn take_held(&mut self) -> bool {
+        std::mem::take(&mut self.has_called) || self.waiting > 0
     }
 
     pub fn deadline(&self) -> Option<Moment> {

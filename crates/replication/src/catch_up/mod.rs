@@ -104,15 +104,22 @@ impl CatchUp {
         followers.rotate_left(first);
         for to in followers {
             self.feed_rounds(cx, roles, to);
+            let senders = self.senders_in_all();
             if let Some(sender) = self.senders.get_mut(&to) {
-                sender.send(cx, roles, self.feeders, outputs);
+                sender.send(cx, roles, (self.feeders, senders), outputs);
             }
         }
         let held: usize = self.senders.values().map(Sender::held_bytes).sum();
         let mut room = (MOST_RANGES * RANGE_BYTES.get() / self.feeders).saturating_sub(held);
-        self.senders.values_mut().for_each(|sender| sender.load(cx, roles, &mut room));
+        let senders = self.senders_in_all();
+        self.senders.values_mut().for_each(|sender| sender.load(cx, roles, senders, &mut room));
         self.turn += usize::from(cx.broker.pace.sent > sent_before);
         self.due = self.due.or(cx.broker.pace.deadline());
+    }
+
+    /// The other deciders have about as many.
+    fn senders_in_all(&self) -> usize {
+        self.senders.len() * self.feeders
     }
 
     /// Drops the transfers whose sessions have ended.

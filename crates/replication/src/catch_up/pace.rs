@@ -26,6 +26,10 @@ const LEAST_RATE: Threshold<u64> = threshold!("replication: least rate of catchi
 const FIRST_RATE: f64 = 4.0;
 /// Whatever writers suffer, followers also get this many times what they miss meanwhile. So one is back in less time than it was away.
 const OUTRUN: f64 = 2.0;
+/// Even on a line that cannot carry that, they get this many times. Live writes then keep 8/9 of what three copies would allow.
+const LEAST_OUTRUN: f64 = 1.25;
+/// The two are compared over about this time.
+const GROUND_OVER: Duration = Duration::from_secs(1);
 /// After so long without a write, nobody can suffer.
 const IDLE: Duration = Duration::from_secs(1);
 /// The rates hold although a poll comes this late.
@@ -36,7 +40,7 @@ pub enum Hurry {
     /// A replica that is being moved or rebuilt obeys the operator's limit too.
     Throttled,
     Paced,
-    /// The high watermark waits for it.
+    /// The high watermark waits for it, or writes are refused without it.
     Urgent,
 }
 
@@ -62,6 +66,8 @@ pub struct Pace {
     usual: VecDeque<Duration>,
     usual_as_of: Moment,
     is_at_least_rate: bool,
+    /// The bytes lately sent, beyond [`LEAST_OUTRUN`].
+    ground: f64,
     paced: Debt,
     throttled: Debt,
     /// The decider that is asking, or is to be charged.
@@ -153,6 +159,8 @@ impl Pace {
     fn judge(&mut self, Interval { began, writes, waited, sent, missed }: Interval) {
         let Factors { first_rate, rise, outrun } = self.factors;
         let seconds = (self.now - began).as_secs_f64();
+        self.ground *= (-seconds / GROUND_OVER.as_secs_f64()).exp();
+        self.ground += sent as f64 - LEAST_OUTRUN * missed as f64;
         let least = LEAST_RATE.get() as f64 + outrun * missed as f64 / seconds;
         let (first, used) = (first_rate * LEAST_RATE.get() as f64, sent as f64 / seconds);
         let mut rate = self.paced.per_second.unwrap_or(f64::INFINITY).min(first.max(2.0 * used));
@@ -178,6 +186,11 @@ impl Pace {
             self.usual.clear();
         }
         self.paced.per_second = has_writers.then_some(rate.max(least));
+    }
+
+    /// Whether followers get so little, beside what they miss meanwhile, that they would hardly ever catch up.
+    pub fn loses_ground(&self) -> bool {
+        self.ground < -1.0
     }
 
     fn usual(&self) -> Option<Duration> {

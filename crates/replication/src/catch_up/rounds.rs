@@ -17,11 +17,12 @@ use crate::link::backlog::Backlog;
 use crate::role::{Role, Roles};
 
 const ROUND_BYTES: Threshold<usize> = threshold!("replication: bytes of a round", 1 << 20, 2 << 10);
+const ROUNDS_OF_A_LIMIT: usize = 4;
 const READS_IN_FLIGHT: Threshold<usize> = threshold!("replication: reads for one follower", 4, 1);
 
 impl CatchUp {
     pub(super) fn feed_rounds(&mut self, cx: &mut Context, roles: &mut Roles, to: BrokerId) {
-        let round_bytes = self.round_bytes();
+        let round_bytes = self.round_bytes(cx, to);
         let is_ready = |cx: &mut Context| {
             let least_hurry = least_hurry(cx, to);
             cx.broker.links.peer(to).is_some_and(|it| it.is_ready_for_round(least_hurry, round_bytes))
@@ -35,8 +36,10 @@ impl CatchUp {
         }
     }
 
-    fn round_bytes(&self) -> usize {
-        ROUND_BYTES.get() / self.feeders
+    /// Live writes wait behind a whole round, so it is a small part of what the follower has lately confirmed.
+    fn round_bytes(&self, cx: &mut Context, to: BrokerId) -> usize {
+        let limit = cx.broker.links.peer(to).map_or(0, |peer| peer.dues.balance.limit as usize);
+        (ROUND_BYTES.get().min(limit / ROUNDS_OF_A_LIMIT) / self.feeders).max(1)
     }
 
     /// Sends each partition in turn one piece, which is no more than one read brings. Returns whether the round was filled.
@@ -47,9 +50,10 @@ impl CatchUp {
         to: BrokerId,
         next: fn(Hurry, &Roles, BrokerId, &mut Backlog) -> Option<PartitionId>,
     ) -> bool {
+        let round_bytes = self.round_bytes(cx, to);
         let Some(peer) = cx.broker.links.peer(to) else { return false };
         let (who, Some(link_id), Some(link)) = (peer.who, peer.link(), &mut peer.link) else { return false };
-        let (mut backlog, mut left) = (std::mem::take(&mut link.backlog), self.round_bytes());
+        let (mut backlog, mut left) = (std::mem::take(&mut link.backlog), round_bytes);
         while left > 0
             && let least_hurry = least_hurry(cx, to)
             && let Some(id) = next(least_hurry, roles, to, &mut backlog)
@@ -74,8 +78,8 @@ impl CatchUp {
         }
         if let Some(link) = cx.broker.links.peer(to).and_then(|peer| peer.link.as_mut()) {
             mark!("replication: a round of catching up is full", if left == 0);
-            if left < self.round_bytes() {
-                backlog.note_round(cx.now.at, link.sent, self.round_bytes() - left);
+            if left < round_bytes {
+                backlog.note_round(cx.now.at, link.sent, round_bytes - left);
                 link.answer_times.excuse_a_round(cx.now.at);
             }
             link.backlog = backlog;

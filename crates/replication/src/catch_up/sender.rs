@@ -28,6 +28,11 @@ const RANGES_WORTH_GOING_ON: usize = 32;
 const RANGES_READ_AHEAD: usize = 8;
 /// At a low rate ranges are smaller, down to a quarter, since a live write may wait behind a whole one.
 const RANGES_A_SECOND: usize = 500;
+/// On a thin line they are smaller still. All of a broker's transfers begin with one of this part of the largest between them,
+const LEAST_PART: usize = 4;
+/// but none is smaller than this part.
+const SMALLEST_PART: usize = 32;
+const RANGES_OF_A_WINDOW: usize = 4;
 /// A connection carries about 2 MB in a round trip, so this allows for 1 GB a second.
 const ROUND_TRIP_OF_A_CONNECTION: Duration = Duration::from_millis(2);
 const CONNECTIONS: Range<usize> = 2..17;
@@ -99,6 +104,11 @@ impl Slot {
     }
 }
 
+/// Of one among so many senders.
+fn least_window(senders: usize) -> usize {
+    RANGE_BYTES.get() / (LEAST_PART * senders).min(SMALLEST_PART)
+}
+
 impl Sender {
     pub fn new(to: shoal_base::Sender, link: LinkId) -> Self {
         let (round_trip, window, logs, turns, slots, used_at) = Default::default();
@@ -143,7 +153,7 @@ impl Sender {
                 }
                 let most = self.connections.open.len() * RANGES_OF_A_CONNECTION * RANGE_BYTES.get();
                 while let Some((_, bytes, at)) = log.unwritten.pop_front_if(|(end, ..)| *end <= until) {
-                    self.window.confirm(bytes, cx.now.at - at, most);
+                    self.window.confirm(bytes, cx.now.at - at, most, cx.broker.pace.loses_ground);
                 }
             }
             TransferAnswer::Adopted { until, end } if end <= until && until <= log.asked => {
@@ -216,14 +226,15 @@ impl Sender {
     }
 
     /// Has the next ranges read, out of the `room` that all followers share.
-    pub fn load(&mut self, cx: &mut Context, roles: &mut Roles, room: &mut usize) {
+    pub fn load(&mut self, cx: &mut Context, roles: &mut Roles, senders: usize, room: &mut usize) {
+        let fitting = (self.window.size(0) / RANGES_OF_A_WINDOW).max(least_window(senders));
         while self.slots.len() < RANGES_READ_AHEAD
             && (*room > 0 || self.held_bytes() == 0)
             && let Some(id) = self.turns.pop_front()
         {
             let (log, most) =
                 (self.logs.get_mut(&id).expect("a log that is forgotten loses its turn"), RANGE_BYTES.get());
-            let bytes = (cx.broker.pace.bytes_per_second(log.hurry) / RANGES_A_SECOND).clamp(most / 4, most);
+            let bytes = (cx.broker.pace.bytes_per_second(log.hurry) / RANGES_A_SECOND).clamp(most / 4, most).min(fitting);
             let plan = cx.disk.store.plan_range(cx.now, id, log.asked, bytes);
             if plan.is_none() && log.segment.is_none() {
                 log.stage = Stage::Finishing { may_go_on: false };
@@ -261,18 +272,21 @@ impl Sender {
         }
     }
 
-    pub fn send(&mut self, cx: &mut Context, roles: &mut Roles, feeders: usize, outputs: &mut Vec<Output>) {
+    /// So many deciders feed followers, with about so many senders in all.
+    pub fn send(&mut self, cx: &mut Context, roles: &mut Roles, (feeders, senders): (usize, usize), outputs: &mut Vec<Output>) {
         if let Some(round_trip) = self.round_trip.filter(|_| !self.slots.is_empty()) {
             let for_the_line = round_trip.div_duration_f64(ROUND_TRIP_OF_A_CONNECTION) as usize;
             let for_the_work = if self.turns.is_empty() { self.slots.len() } else { usize::MAX };
+            let for_the_window = 1 + self.window.size(0) / (RANGE_BYTES.get() / LEAST_PART);
             let wanted = for_the_line
                 .clamp(CONNECTIONS.start, CONNECTIONS.end - 1)
                 .div_ceil(feeders)
+                .min(for_the_window)
                 .min(for_the_work);
             self.connections.dial_up_to(wanted, outputs);
         }
         while !self.connections.open.is_empty()
-            && self.window.has_room(self.connections.open.len() * RANGE_BYTES.get())
+            && self.window.has_room(least_window(senders))
             && let least_hurry = cx.broker.pace.least_hurry()
             && let Some(at) = self.slots.iter().position(|slot| self.logs[&slot.id].hurry >= least_hurry)
             && let Content::Loaded(until, batches) = &self.slots[at].content

@@ -14,13 +14,15 @@ pub struct SharedPace {
     noted: Interval,
     /// All that this decider has ever sent to followers that were behind.
     pub sent: u64,
+    /// As of the last poll. See [`Pace::loses_ground`].
+    pub loses_ground: bool,
     /// When it may send again, if it must wait.
     deadline: Option<Moment>,
 }
 
 impl SharedPace {
     pub fn new(pace: &Arc<Mutex<Pace>>, decider: Decider) -> Self {
-        Self { pace: Arc::clone(pace), decider, noted: Interval::default(), sent: 0, deadline: None }
+        Self { pace: Arc::clone(pace), decider, noted: Interval::default(), sent: 0, loses_ground: false, deadline: None }
     }
 
     pub fn note_wait(&mut self, wait: Duration) {
@@ -34,9 +36,10 @@ impl SharedPace {
     pub fn advance(&mut self, now: Moment, throttle: u64) {
         let noted = std::mem::take(&mut self.noted);
         self.deadline = None;
-        self.change(|pace| {
+        self.loses_ground = self.change(|pace| {
             pace.add(noted);
             pace.advance(now, throttle);
+            pace.loses_ground()
         });
     }
 

@@ -1,7 +1,8 @@
 //! How much old data may be on its way to one follower.
 //!
 //! It doubles with each round trip until answers come later than they did, which shows that a queue has formed somewhere.
-//! So it fills a long line or a slow sync, and does not bury a thin line.
+//! So it fills a long line or a slow sync, and does not bury a thin line. But live writes make queues too, so it does not yield
+//! while followers [lose ground](super::pace::Pace::loses_ground).
 
 use std::time::Duration;
 
@@ -10,6 +11,7 @@ use shoal_base::{Threshold, mark, threshold};
 /// The other sizes of a transfer are multiples of this.
 pub const RANGE_BYTES: Threshold<usize> = threshold!("replication: bytes of a range", 1 << 20, 256);
 const LONGEST_QUEUE: Duration = Duration::from_millis(75);
+const LONGEST_QUEUE_IF_LOSING_GROUND: Duration = Duration::from_millis(750);
 
 #[derive(Default)]
 pub struct Window {
@@ -20,14 +22,18 @@ pub struct Window {
 }
 
 impl Window {
+    pub fn size(&self, least: usize) -> usize {
+        least + self.growth
+    }
+
     pub fn has_room(&self, least: usize) -> bool {
-        self.in_flight < least + self.growth
+        self.in_flight < self.size(least)
     }
 
     /// So much has been confirmed, so long after it was sent.
-    pub fn confirm(&mut self, size: usize, took: Duration, most_growth: usize) {
+    pub fn confirm(&mut self, size: usize, took: Duration, most_growth: usize, loses_ground: bool) {
         let quickest = *self.quickest.insert(self.quickest.map_or(took, |it| it.min(took)));
-        if took > quickest + LONGEST_QUEUE {
+        if took > quickest + if loses_ground { LONGEST_QUEUE_IF_LOSING_GROUND } else { LONGEST_QUEUE } {
             mark!("replication: a window of catching up shrinks", if self.growth > 0);
             self.growth = self.growth.saturating_sub(size.div_ceil(2));
         } else if self.growth < 4 * self.in_flight {
@@ -50,7 +56,7 @@ mod tests {
         for now in 0..10_000 {
             while let Some((sent, _)) = flight.pop_front_if(|(_, answered)| *answered <= now) {
                 (crossed, took) = (crossed + 1, now - sent);
-                window.confirm(100, Duration::from_millis(took), usize::MAX);
+                window.confirm(100, Duration::from_millis(took), usize::MAX, false);
             }
             while window.has_room(100) {
                 (window.in_flight, free_at) = (window.in_flight + 100, now.max(free_at) + ms_a_piece);

@@ -47,12 +47,13 @@ impl Leader {
         if !self.go_on_matching(cx, to) {
             return Fed::Loading;
         }
-        let (id, epoch_start) = (self.id, self.epoch_start);
+        let (id, epoch_start, is_needed) = (self.id, self.epoch_start, !self.followers.can_take_writes());
         let Some(follower) = self.follower(to) else { return Fed::Nothing };
         if follower.running_transfer().is_some() {
             return Fed::Nothing;
         }
-        let (hurry, is_far_behind) = (follower.hurry(), follower.is_worth_a_transfer(cx));
+        let hurry = if is_needed && !follower.arriving { Hurry::Urgent } else { follower.hurry() };
+        let is_far_behind = follower.is_worth_a_transfer(cx);
         let log = cx.log(id);
         let (end, high_watermark) = (if follower.is_full { epoch_start } else { log.end() }, log.committed());
         let purged = follower.purged();
@@ -152,6 +153,14 @@ impl Leader {
     /// Whether producers are waiting for this follower.
     pub fn awaits(&self, broker: BrokerId) -> bool {
         self.writes.are_waiting() && self.followers.iter().any(|it| it.broker == broker && it.counts())
+    }
+
+    /// Writes are refused until one of those that are behind has caught up, so none of them waits for a pace or a rest.
+    pub(super) fn hurry_laggards(&self, cx: &mut Context) {
+        let end = cx.log(self.id).end();
+        for follower in self.followers.iter().filter(|it| matches!(it.feed, Feed::Streaming { sent, .. } if sent < end)) {
+            cx.broker.links.peer(follower.broker).into_iter().for_each(|peer| peer.fall_behind(self.id));
+        }
     }
 
     pub fn feed_the_stranded(&mut self, cx: &mut Context) {

@@ -3,6 +3,7 @@
 
 use std::time::Duration;
 
+use shoal_base::failover::MOST_FOLLOWER_LAG;
 use shoal_base::{Moment, mark};
 use shoal_metadata::{ReplicaState, Task};
 use smallvec::SmallVec;
@@ -11,6 +12,7 @@ use super::Leader;
 use super::progress::{Feed, Progress};
 use crate::asks::Asks;
 use crate::context::Context;
+use crate::link::Peer;
 use crate::message::{FromLeader, Message};
 use crate::notice::Refusal;
 use crate::timeouts::{
@@ -175,11 +177,13 @@ impl Leader {
         let longest = cx.image.settings().longest_follower_lag;
         // A follower can be on time in each of a write's two rounds, and still have it fail.
         let is_write_failing = self.writes.fail_within(cx.now.at, SLOW);
+        let usual = if follower.is_in_sync() { Duration::ZERO } else { self.queue_of_the_in_sync(cx) };
         let timeouts = match (follower.replica_state, &follower.feed) {
+            (ReplicaState::Trusted, Feed::Streaming { .. }) if lag >= SLOW && shares_an_overload(cx, follower) => 2 * longest,
             (ReplicaState::Trusted, Feed::Streaming { .. }) if is_write_failing => longest.min(SLOW),
             (ReplicaState::Trusted, Feed::Streaming { .. }) => longest,
             (ReplicaState::Trusted, Feed::None) if !follower.is_full => longest.min(NEW_SESSION),
-            _ => SLOW,
+            _ => SLOW + usual,
         };
         if !follower.live || lag >= timeouts || follower.is_damaged {
             return Fitness::Unfit;
@@ -206,13 +210,20 @@ impl Leader {
                 let now = cx.now.at;
                 let welcome =
                     needed || cx.broker.links.peer(follower.broker).is_some_and(|p| !p.is_on_probation(now));
-                let close = at_the_tail && lag < PROMPT && follower.durability.records.synced.is_some();
+                let close = at_the_tail && lag < PROMPT + usual && follower.durability.records.synced.is_some();
                 // A demoted broker may be slow only at work that no write waits for.
                 let allowed = serving || needed && cx.is_sidelined(follower.broker);
                 mark!("replication: a demoted follower is needed in the ISR", if allowed && !serving && close);
                 if allowed && welcome && close { fit_or_nearly } else { Fitness::Unfit }
             }
         }
+    }
+
+    /// How long busy followers in the ISR take. Another that takes as long keeps no write waiting for longer.
+    fn queue_of_the_in_sync(&self, cx: &mut Context) -> Duration {
+        let queue_of = |follower: &Progress| Some(cx.broker.links.peer(follower.broker)?.dues.balance.queue);
+        let longest = self.followers.iter().filter(|it| it.is_in_sync()).filter_map(queue_of).max();
+        longest.unwrap_or_default().min(MOST_FOLLOWER_LAG / 2)
     }
 
     /// A log that cannot be repaired may hold the second copy of some record, so it is cut only once the others
@@ -288,6 +299,15 @@ fn lag(cx: &mut Context, follower: &Progress) -> Duration {
     let Some(peer) = cx.broker.links.peer(follower.broker) else { return lag };
     let jammed_for = if peer.dues.balance.is_jammed { cx.clock.since(Moment::START) } else { Duration::ZERO };
     lag.max(peer.silence(&cx.clock)).max(jammed_for.min(WRITE_TIMEOUT + REVIEW))
+}
+
+/// Whether it confirms batches behind a long queue, as other peers do too. To drop it would only add its catching up to the load.
+fn shares_an_overload(cx: &mut Context, follower: &Progress) -> bool {
+    let now = cx.now.at;
+    let delivers = |peer: &mut Peer| peer.dues.confirmed_at.is_some_and(|at| now - at < MOST_FOLLOWER_LAG);
+    let is_busy = |peer: &&mut Peer| peer.dues.balance.queue >= SLOW;
+    cx.broker.links.peer(follower.broker).filter(is_busy).is_some_and(delivers)
+        && 2 * cx.broker.links.peers().filter(is_busy).count() > cx.broker.links.peers().count().clamp(2, 6)
 }
 
 fn is_queued(cx: &mut Context, follower: &Progress) -> bool {

@@ -126,7 +126,11 @@ impl Leader {
             cx.disk.store.demand_commit_record();
             cx.disk.store.touch(self.id);
         }
+        let took_writes = self.followers.can_take_writes();
         self.followers.update(cx, self.id, partition, config, settled);
+        if took_writes && !self.followers.can_take_writes() {
+            self.hurry_laggards(cx);
+        }
         self.writes.stuck = false;
         self.review_matching(cx);
         if self.followers.isr_size() < self.followers.min_isr {

@@ -40,9 +40,9 @@ impl Backlog {
         self.rounds.push_back(Round { end, size, sent_at: now });
     }
 
-    pub fn note_credit(&mut self, now: Moment, credited: u64) {
+    pub fn note_credit(&mut self, now: Moment, credited: u64, loses_ground: bool) {
         while let Some(round) = self.rounds.pop_front_if(|round| round.end <= credited) {
-            self.window.confirm(round.size, now - round.sent_at, LARGEST_WINDOW);
+            self.window.confirm(round.size, now - round.sent_at, LARGEST_WINDOW, loses_ground);
         }
         if self.rounds.is_empty() && self.loading.is_empty() && self.is_empty() {
             self.window = Window::default();

@@ -4,6 +4,9 @@
 //! The limit is what was confirmed within a *horizon*, which is a little longer than an answer takes on an empty link. So it
 //! doubles with each answer until a queue forms, in the network or at the follower's thread or disk, and then keeps that queue short.
 //!
+//! Answers wait behind the follower's own batches, so they tell late and unevenly of a narrow link. The link's *backlog*, which is what
+//! TCP has yet to send, tells at once. It may be a small part of the limit.
+//!
 //! The deciders keep the accounts, and the scheduler holds writes back by them. See `journal/admission-by-delivery.md`.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -18,31 +21,45 @@ use crate::timeouts::WRITE_TIMEOUT;
 /// A follower may be owed this much, however little it has confirmed.
 const LEAST_LIMIT: Threshold<u64> = threshold!("replication: bytes that any follower may be owed", 256 << 10, 1 << 10);
 /// The queue that a flood may add to an answer.
-const QUEUE: Duration = Duration::from_millis(250);
+const QUEUE: Duration = Duration::from_millis(750);
+/// An answer that takes this much more than twice the usual shows that a queue has formed.
+const LATE: Duration = Duration::from_millis(150);
+const BACKLOGS_OF_A_LIMIT: u64 = 6;
+/// Each look at a backlog costs a system call.
+const BETWEEN_LOOKS: Duration = Duration::from_millis(2);
 /// A write needs two answers, and a light one must have both within 5 s.
 const LONGEST_HORIZON: Duration = Duration::from_millis(1250);
+/// Late answers come in bursts, which the limit must not repeat. So it then goes by the rate over this time.
+const STEADY_OVER: Duration = Duration::from_secs(2);
 /// Confirmations that come this close together are remembered as one.
 const GRAIN: Duration = Duration::from_millis(10);
 
 /// Where one follower stands, in bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Balance {
+    /// If its link has a backlog, at least as much as leaves room only for what that may grow by.
     pub owed: u64,
     pub limit: u64,
     /// It is owed all that it may be, and has long confirmed nothing. To hold writes back would only delay their refusal.
     pub is_jammed: bool,
+    /// How long its answers take, if it confirms much and behind a queue. Otherwise zero.
+    pub queue: Duration,
 }
 
 impl Default for Balance {
     fn default() -> Self {
-        Self { owed: 0, limit: LEAST_LIMIT.get(), is_jammed: false }
+        Self { owed: 0, limit: LEAST_LIMIT.get(), is_jammed: false, queue: Duration::ZERO }
     }
 }
 
 impl Balance {
+    pub fn is_full(self) -> bool {
+        self.owed >= self.limit
+    }
+
     /// Whether it is owed more than one last write can explain.
     pub fn is_overdrawn(self) -> bool {
-        self.owed >= self.limit + self.limit.max(4 * LEAST_LIMIT.get())
+        self.owed >= self.limit + (self.limit / BACKLOGS_OF_A_LIMIT).max(5 * LEAST_LIMIT.get())
     }
 }
 
@@ -53,6 +70,8 @@ pub struct Dues {
     pub unsent: u64,
     /// `None` if it has confirmed nothing since the last exchange. A congested follower confirms batches, and gives no credit.
     confirmed: Option<u64>,
+    /// What the peer has sent us since, as a leader.
+    pub received: u64,
     /// What was owed at the last exchange.
     shown: u64,
     /// Of the whole broker, as of the last exchange.
@@ -66,7 +85,7 @@ impl Dues {
     }
 
     pub(super) fn has_news(&self, in_flight: u64) -> bool {
-        self.confirmed.is_some() || self.shown + self.balance.owed + self.unsent + in_flight > 0
+        self.confirmed.is_some() || self.received + self.shown + self.unsent + in_flight > 0 || self.balance.is_full() || !self.balance.queue.is_zero()
     }
 }
 
@@ -78,13 +97,44 @@ struct Sample {
     had_no_queue: bool,
 }
 
+/// What a follower has confirmed lately.
+#[derive(Default)]
+struct Confirmed {
+    /// Oldest first.
+    parts: VecDeque<(Moment, u64)>,
+    bytes: u64,
+}
+
+impl Confirmed {
+    fn add(&mut self, now: Moment, bytes: u64) {
+        self.bytes += bytes;
+        match self.parts.back_mut() {
+            Some((at, part)) if now - *at < GRAIN => *part += bytes,
+            _ => self.parts.push_back((now, bytes)),
+        }
+    }
+
+    fn keep_last(&mut self, now: Moment, time: Duration) {
+        while let Some((_, part)) = self.parts.pop_front_if(|(at, _)| now - *at > time) {
+            self.bytes -= part;
+        }
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Account {
     /// By decider.
     owed: SmallVec<[u64; 4]>,
-    /// What was confirmed within the horizon, oldest first, and its sum.
-    confirmed: VecDeque<(Moment, u64)>,
-    confirmed_bytes: u64,
+    /// Within the horizon, and within [`STEADY_OVER`].
+    recent: Confirmed,
+    steady: Confirmed,
+    /// What the last look found, and all that has been owed since.
+    backlog: u64,
+    /// Whether that is enough to be worth another look.
+    is_backed_up: bool,
+    looked_at: Moment,
+    /// When an answer was last late, and how long it took.
+    late: Option<(Moment, Duration)>,
     confirmed_at: Option<Moment>,
     /// The later of that, and when it last was owed nothing.
     silent_since: Moment,
@@ -92,6 +142,8 @@ pub(super) struct Account {
     /// What an answer takes without a queue of ours before it.
     latency: Duration,
     last_without_queue: Duration,
+    /// What the peer has confirmed, and what it has sent us. Both are halved at each [look](Deliveries::is_main_sender).
+    traded: (u64, u64),
 }
 
 impl Account {
@@ -100,11 +152,15 @@ impl Account {
         let (before, confirmed) = (self.owed(), dues.confirmed.take());
         dues.shown = in_flight + dues.unsent;
         self.owed[decider.index()] = dues.shown;
+        self.traded.0 += confirmed.unwrap_or(0);
+        self.traded.1 += std::mem::take(&mut dues.received);
         if before == 0 || confirmed.is_some() {
             self.silent_since = self.silent_since.max(now);
         }
         confirmed.into_iter().for_each(|bytes| self.confirm(now, bytes));
-        self.time(now, before.saturating_sub(confirmed.unwrap_or(0)));
+        let earlier = before.saturating_sub(confirmed.unwrap_or(0));
+        self.backlog = (self.backlog + self.owed().saturating_sub(earlier)).min(self.owed());
+        self.time(now, earlier);
         (dues.balance, dues.confirmed_at) = (self.balance(now), self.confirmed_at);
     }
 
@@ -114,14 +170,12 @@ impl Account {
 
     fn confirm(&mut self, now: Moment, bytes: u64) {
         self.confirmed_at = self.confirmed_at.max(Some(now));
-        self.confirmed_bytes += bytes;
-        match self.confirmed.back_mut() {
-            Some((at, sum)) if now - *at < GRAIN => *sum += bytes,
-            _ => self.confirmed.push_back((now, bytes)),
-        }
+        self.recent.add(now, bytes);
+        self.steady.add(now, bytes);
         self.sample.iter_mut().for_each(|sample| sample.left = sample.left.saturating_sub(bytes));
         if let Some(Sample { since, had_no_queue, .. }) = self.sample.take_if(|sample| sample.left == 0) {
             let took = now - since;
+            self.late = (took > self.latency.min(QUEUE / 2) * 2 + LATE).then_some((now, took)).or(self.late);
             self.latency = match had_no_queue {
                 // It takes two late answers to raise it, so that a stall does not.
                 true => took.min(std::mem::replace(&mut self.last_without_queue, took)),
@@ -140,13 +194,27 @@ impl Account {
         }
     }
 
+    fn horizon(&self) -> Duration {
+        (self.latency * 3 / 2 + QUEUE).min(LONGEST_HORIZON)
+    }
+
     fn balance(&mut self, now: Moment) -> Balance {
-        let horizon = (self.latency * 3 / 2 + QUEUE).min(LONGEST_HORIZON);
-        while let Some((_, bytes)) = self.confirmed.pop_front_if(|(at, _)| now - *at > horizon) {
-            self.confirmed_bytes -= bytes;
-        }
-        let (owed, limit) = (self.owed(), self.confirmed_bytes.max(LEAST_LIMIT.get()));
-        Balance { owed, limit, is_jammed: owed >= limit && now - self.silent_since > WRITE_TIMEOUT }
+        let horizon = self.horizon();
+        self.recent.keep_last(now, horizon);
+        self.steady.keep_last(now, STEADY_OVER);
+        self.late.take_if(|&mut (at, took)| now - at > STEADY_OVER.max(took));
+        let delivered = match self.late.is_some() {
+            true => (self.steady.bytes as f64 * horizon.div_duration_f64(STEADY_OVER)) as u64,
+            false => self.recent.bytes,
+        };
+        // Without the constant part, leaders that share a queue would keep whatever shares they happened to have.
+        let limit = LEAST_LIMIT.get().max(delivered + LEAST_LIMIT.get() / 2);
+        let most_backlog = LEAST_LIMIT.get().max(limit / BACKLOGS_OF_A_LIMIT);
+        self.is_backed_up = self.backlog >= most_backlog / 2;
+        let owed = self.owed().max(limit - most_backlog + self.backlog);
+        let is_jammed = owed >= limit && now - self.silent_since > WRITE_TIMEOUT;
+        let queue = self.late.filter(|_| self.steady.bytes + self.owed() > 2 * LEAST_LIMIT.get()).map(|(_, took)| took);
+        Balance { owed, limit, is_jammed, queue: queue.unwrap_or_default() }
     }
 }
 
@@ -157,6 +225,32 @@ pub struct Deliveries(Arc<Mutex<BTreeMap<BrokerId, Account>>>);
 impl Deliveries {
     pub(super) fn lock(&self) -> MutexGuard<'_, BTreeMap<BrokerId, Account>> {
         self.0.lock().expect("no decider has panicked")
+    }
+
+    /// Whether this broker has lately delivered far more to its peers than they have to it, and more than a trickle. If its link is full,
+    /// the cause is then its load. To be called about twice a second.
+    pub fn is_main_sender(&self) -> bool {
+        let (mut delivered, mut received) = (0, 0);
+        for Account { traded, .. } in self.lock().values_mut() {
+            (delivered, received) = (delivered + traded.0, received + traded.1);
+            *traded = (traded.0 / 2, traded.1 / 2);
+        }
+        delivered > 2 * received + 2 * LEAST_LIMIT.get()
+    }
+
+    /// The peers whose links may have a backlog that matters. Each is taken to have none until [`Self::note_backlog`].
+    pub(crate) fn due_for_a_look(&self, now: Moment) -> SmallVec<[BrokerId; 4]> {
+        let mut accounts = self.lock();
+        let due = accounts.iter_mut().filter(|(_, it)| it.is_backed_up && now - it.looked_at >= BETWEEN_LOOKS);
+        due.map(|(&id, account)| {
+            (account.looked_at, account.backlog) = (now, 0);
+            id
+        })
+        .collect()
+    }
+
+    pub fn note_backlog(&self, peer: BrokerId, bytes: u64) {
+        self.lock().entry(peer).and_modify(|account| account.backlog = bytes.min(account.owed()));
     }
 
     /// In the order of their ids. Any other broker is owed nothing.
@@ -171,7 +265,7 @@ mod tests {
     use super::*;
 
     /// Keeps a follower at its limit for 30 s. Returns the share of the line that the last 10 s used, and the last answer's time.
-    fn flood(round_trip_ms: u64, bytes_a_ms: u64, write: u64) -> (f64, u64) {
+    fn flood(round_trip_ms: u64, bytes_a_ms: u64, write: u64, sees_backlog: bool) -> (f64, u64) {
         let (mut account, mut dues, decider) = (Account::default(), Dues::default(), Decider::all(1).next().unwrap());
         let (mut flight, mut free_at, mut crossed, mut took) = (VecDeque::new(), 0, 0, 0);
         for ms in 0..30_000 {
@@ -180,8 +274,9 @@ mod tests {
                 (crossed, took) = (crossed + u64::from(ms >= 20_000) * write, ms - sent);
             }
             let now = Moment::START + Duration::from_millis(ms);
+            account.backlog = if sees_backlog { u64::saturating_sub(free_at, ms * bytes_a_ms) } else { 0 };
             account.exchange(now, decider, &mut dues, flight.len() as u64 * write);
-            while flight.len() as u64 * write < dues.balance.limit {
+            while !dues.balance.is_full() {
                 free_at = free_at.max(ms * bytes_a_ms) + write;
                 flight.push_back((ms, free_at / bytes_a_ms + round_trip_ms));
                 account.exchange(now, decider, &mut dues, flight.len() as u64 * write);
@@ -192,12 +287,12 @@ mod tests {
 
     #[test]
     fn it_fills_any_line_and_keeps_its_queue_short() {
-        for round_trip_ms in [1, 40, 300, 900] {
+        for (round_trip_ms, sees_backlog) in [1, 40, 300, 900].into_iter().flat_map(|it| [(it, false), (it, true)]) {
             for (bytes_a_ms, write) in [(2500, 10_000), (2500, 1_000_000), (100_000, 10_000), (100_000, 1_000_000)] {
-                let (used, took) = flood(round_trip_ms, bytes_a_ms, write);
+                let (used, took) = flood(round_trip_ms, bytes_a_ms, write, sees_backlog);
                 let case = format!("{used:.2} of {bytes_a_ms} kB/s, in {took} ms at {round_trip_ms}");
                 assert!(used > 0.9, "{case}");
-                assert!(took < 2 * round_trip_ms + 300 + 3 * write / bytes_a_ms, "{case}");
+                assert!(took < 2 * round_trip_ms + if sees_backlog { 300 } else { 900 } + 3 * write / bytes_a_ms, "{case}");
             }
         }
     }

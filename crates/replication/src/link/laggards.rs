@@ -8,8 +8,8 @@ use crate::catch_up::pace::Hurry;
 
 impl Link {
     /// Half of the window is left to the partitions that are not behind. They can delay a round, but not prevent it.
-    fn has_room_for_round(&self) -> bool {
-        self.sent - self.credited < self.window() / 2 || self.backlog.rounds.is_empty()
+    fn has_room_for_round(&self, is_full: bool) -> bool {
+        self.sent - self.credited < self.window() / 2 && !is_full || self.backlog.rounds.is_empty()
     }
 }
 
@@ -42,11 +42,11 @@ impl Peer {
         self.link.as_ref().is_some_and(|link| {
             link.backlog.queues[least_hurry as usize..].iter().any(|queue| !queue.is_empty())
                 && link.backlog.window.has_room(round_bytes)
-                && link.has_room_for_round()
+                && link.has_room_for_round(self.dues.balance.is_full())
         })
     }
 
     pub fn is_ready_for_awaited(&self) -> bool {
-        self.link.as_ref().is_some_and(|link| !link.backlog.awaited.is_empty() && link.has_room_for_round())
+        self.link.as_ref().is_some_and(|link| !link.backlog.awaited.is_empty() && link.has_room_for_round(false))
     }
 }

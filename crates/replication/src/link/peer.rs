@@ -255,7 +255,7 @@ impl Peer {
         self.link.iter_mut().for_each(|link| link.answer_times.note_send(now, link.sent));
     }
 
-    pub fn credit(&mut self, now: Moment, bytes: usize) {
+    pub fn credit(&mut self, now: Moment, bytes: usize, loses_ground: bool) {
         if let Some(link) = &mut self.link {
             let bytes = (bytes as u64).min(link.sent - link.credited);
             link.credited += bytes;
@@ -263,7 +263,7 @@ impl Peer {
                 self.dues.note_confirmed(bytes);
             }
             link.answer_times.note_credit(now, link.credited, link.sent);
-            link.backlog.note_credit(now, link.credited);
+            link.backlog.note_credit(now, link.credited, loses_ground);
             self.on_trial_since.take_if(|_| now - link.since >= TRIAL);
         }
     }

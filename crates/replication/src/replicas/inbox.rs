@@ -57,12 +57,10 @@ impl Replicas {
             Ok(0) => {}
             Ok(batch_bytes) => {
                 self.cx.after_sync(AfterSync::Credit(way, batch_bytes));
-                self.cx
-                    .broker
-                    .links
-                    .answer_times(from)
-                    .into_iter()
-                    .for_each(|times| times.is_of_interest = true);
+                if let Some(peer) = self.cx.broker.links.peer(from) {
+                    peer.dues.received += batch_bytes as u64;
+                    peer.answer_times().into_iter().for_each(|times| times.is_of_interest = true);
+                }
             }
             Err(error) => {
                 tracing::warn!(broker = %from, %error, "closing a replication link");
@@ -202,7 +200,8 @@ impl Replicas {
                 Message::Dismissed(_) => {}
                 Message::Ping => cx.broker.links.reply(way, &Message::Credit(0)),
                 Message::Credit(bytes) => {
-                    cx.broker.links.peer(from).into_iter().for_each(|peer| peer.credit(arrived_at, bytes))
+                    let loses_ground = cx.broker.pace.loses_ground;
+                    cx.broker.links.peer(from).into_iter().for_each(|peer| peer.credit(arrived_at, bytes, loses_ground))
                 }
                 Message::Probe => {
                     self.roles.keys().take(1).for_each(|&id| cx.disk.store.touch(id));

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use shoal_base::{Decider, Frame, Moment, mark};
+use shoal_base::{BrokerId, Decider, Frame, Moment, mark};
 
 use super::interpreter::Interpreter;
 use super::sections::{self, Address};
@@ -16,6 +16,7 @@ use crate::seat::Gauges;
 const STILL_RECEIVING: Duration = Duration::from_millis(250);
 
 pub struct Line {
+    pub peer: BrokerId,
     deciders: usize,
     form: Form,
     pub gauges: Arc<Gauges>,
@@ -39,14 +40,14 @@ enum Form {
 
 impl Line {
     /// `theirs` is the peer's count of deciders, if both ends have told theirs.
-    pub fn new(deciders: usize, theirs: Option<usize>) -> Self {
+    pub fn new(peer: BrokerId, deciders: usize, theirs: Option<usize>) -> Self {
         mark!("replication: a link's ends have different counts of deciders", if theirs.is_some_and(|it| it != deciders));
         let form = match (deciders, theirs) {
             (1, None | Some(1)) => Form::Plain,
             (_, None) => Form::Interpreted(Box::new(Interpreter::new(deciders))),
             (_, Some(theirs)) => Form::Sections { groups: deciders.max(theirs) },
         };
-        Self { deciders, form, gauges: Arc::default(), receiving: None, outbox: Vec::new(), left: 0 }
+        Self { peer, deciders, form, gauges: Arc::default(), receiving: None, outbox: Vec::new(), left: 0 }
     }
 
     /// How many each decider has.

@@ -95,6 +95,13 @@ impl Switchboard {
         &self.common.deliveries
     }
 
+    /// The links whose backlogs are to be [noted](crate::Deliveries::note_backlog) now.
+    pub fn due_for_a_look(&self, now: shoal_base::Moment) -> Vec<(BrokerId, LinkId)> {
+        let due = self.common.deliveries.due_for_a_look(now);
+        let lines = self.lines.iter().take_while(|_| !due.is_empty());
+        lines.map(|(&link, line)| (line.peer, link)).filter(|(peer, _)| due.contains(peer)).collect()
+    }
+
     pub fn handle_image(&mut self, image: &Image, delta: &Delta) {
         let earlier = std::mem::replace(&mut self.image, image.clone());
         if partners::may_differ(self.me.id, &earlier, image, delta) {
@@ -141,7 +148,7 @@ impl Switchboard {
             }
             _ => return self.hang_up(link),
         };
-        let line = Line::new(self.deciders.len(), theirs.filter(|_| knows_our_count));
+        let line = Line::new(peer, self.deciders.len(), theirs.filter(|_| knows_our_count));
         let (channels, gauges) = (line.channels(), Arc::clone(&line.gauges));
         let greeting = Greeting { link, dialed, cluster, peer, run, channels, gauges };
         self.tell_all(|| Mail::Greeted(Box::new(greeting.clone())));

@@ -25,6 +25,7 @@ const PROBE_OVERDUE_MS: u32 = 1500;
 const SINCE_DATA_MS: usize = 13;
 const SINCE_ACKNOWLEDGEMENT_MS: usize = 14;
 const ROUND_TRIP_US: usize = 17;
+const UNSENT_BYTES: usize = 36;
 const SEND_WINDOW: usize = 57;
 
 pub struct Stream {
@@ -138,6 +139,11 @@ impl Stream {
         #[cfg(target_os = "linux")]
         SockRef::from(&self.socket.tcp).set_tcp_user_timeout(Some(timeout))?;
         Ok(())
+    }
+
+    /// What the kernel has taken, and has yet to send for the first time.
+    pub fn unsent_bytes(&self) -> usize {
+        self.info([UNSENT_BYTES]).map_or(0, |[bytes]| bytes as usize)
     }
 
     fn is_window_closed(&self) -> bool {

@@ -227,6 +227,11 @@ impl Channels {
         self.open.get(&id).map_or(0, |open| open.channel.unwritten_bytes())
     }
 
+    /// The same, with what waits in the kernel.
+    pub fn unsent_bytes(&self, id: u64) -> usize {
+        self.unwritten_bytes(id) + self.open.get(&id).map_or(0, |open| open.channel.framed.stream.unsent_bytes())
+    }
+
     pub fn peer(&self, id: u64) -> Option<Incarnation> {
         Some(self.open.get(&id)?.channel.peer)
     }

@@ -3,7 +3,7 @@
 //! Each seed leaves out most kinds of fault and leans on a few, which reaches deeper than an even mix.
 //! Some seeds then go on to a disaster, in which more disks forget than the promises allow for. Some have disks
 //! that their load can fill, and a few are about nothing else. Some have transactions or mirrors beside their load.
-//! A few more only give up records of a compacted partition.
+//! A few more only give up records of a compacted partition, or only offer more than narrow links can carry.
 
 mod absence;
 mod addresses;
@@ -26,6 +26,7 @@ mod mirrored;
 mod mishaps;
 mod nemesis;
 mod outage;
+pub mod overload;
 mod plan;
 mod queues;
 mod rebalances;
@@ -57,6 +58,7 @@ pub fn run(seed: u64, brokers: Option<usize>) -> Report {
     match plan.story {
         Story::Storm => Sim::run(setup, async move |sim| storm(sim, plan).await),
         Story::Crowding => Sim::run(crowding::adapt(setup), crowding::story),
+        Story::Overload => Sim::run(overload::adapt(setup), overload::story),
         Story::Holes => Sim::run(Setup { brokers: setup.brokers.clamp(3, 4), ..setup }, holes::story),
     }
 }

@@ -9,6 +9,7 @@ pub enum Story {
     Storm,
     Crowding,
     Holes,
+    Overload,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -32,6 +33,7 @@ impl Plan {
         let story = match dice.between(0, 199) {
             0..17 => Story::Crowding,
             17..22 => Story::Holes,
+            22..25 => Story::Overload,
             _ => Story::Storm,
         };
         let versions = match dice.between(0, 4) {

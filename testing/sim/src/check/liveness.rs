@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use shoal_base::{BrokerId, LeaderEpoch, PartitionId};
+use shoal_base::{BrokerId, LeaderEpoch, Offset, PartitionId};
 use shoal_metadata::{BrokerState, Image, LogDisk, Partition, Replica, ReplicaState};
 use shoal_node::quorum::Situation;
 use shoal_storage::Identity;
@@ -19,8 +19,9 @@ use crate::world::{Drive, JobKind, World};
 use crate::{ms, secs};
 
 pub(super) const NEW_LEADER_WITHIN: Duration = secs(15);
-/// How we read "prompt".
+/// How we read "prompt". It counts from the last progress of any log that the broker leads, but only up to the write's own time-out.
 const ANSWER_WITHIN: Duration = secs(5);
+const AFTER_ITS_TIMEOUT: Duration = ms(2200);
 /// A controller looks for fenced voters once a second, and we ten times.
 const KNOCKS_APART: Duration = ms(1200);
 
@@ -56,6 +57,8 @@ pub struct Liveness {
     leaderless: BTreeMap<PartitionId, (Duration, LeaderEpoch)>,
     /// When each replica of those was last seen without a stamp. A leader that gives it one may come and go unseen.
     unstamped_at: BTreeMap<(PartitionId, BrokerId), Duration>,
+    /// By broker: how far the followers of its partitions have got in all, and since when.
+    progress: Vec<(Offset, Duration)>,
     pub(super) cuts: Cuts,
 }
 
@@ -75,6 +78,7 @@ impl Liveness {
             majority_since: None,
             leaderless: BTreeMap::new(),
             unstamped_at: BTreeMap::new(),
+            progress: vec![(0, Duration::ZERO); brokers],
             cuts: Cuts::default(),
         }
     }
@@ -183,19 +187,33 @@ impl World {
         self.process(believer).map_or(&[], |process| &process.control.status().anchors)
     }
 
-    fn check_answers(&self) {
+    fn check_answers(&mut self) {
         for broker in self.brokers() {
+            let progressed_at = self.note_progress(broker);
             let Some(process) = self.process(broker).filter(|process| !process.data_thread.paused) else {
                 continue;
             };
-            let oldest =
-                process.clients.ports.values().filter_map(|port| port.oldest_unanswered_write()).min();
-            if oldest
-                .is_some_and(|since| self.now - since.max(process.data_thread.resumed_at) > ANSWER_WITHIN)
-            {
-                broken!(Refusal, "broker {broker} has kept a write waiting for {ANSWER_WITHIN:?}");
+            for (since, timeout) in process.clients.ports.values().filter_map(|port| port.oldest_unanswered_write()) {
+                let waited = self.now - since.max(process.data_thread.resumed_at);
+                let is_excused = self.now - progressed_at <= ANSWER_WITHIN && waited.saturating_sub(AFTER_ITS_TIMEOUT) <= timeout;
+                if waited > ANSWER_WITHIN && !is_excused {
+                    broken!(Refusal, "broker {broker} has kept a write waiting for {waited:?}");
+                }
             }
         }
+    }
+
+    /// Returns when a follower of this leader last got a batch, or heard of a commit.
+    fn note_progress(&mut self, leader: BrokerId) -> Duration {
+        let led = self.checks.order.newest.partitions().filter(|(_, it)| it.leader == Some(leader));
+        let copies = led.flat_map(|(id, it)| it.brokers().filter(|&it| it != leader).map(move |it| (it, id)));
+        let logs = copies.filter_map(|(broker, id)| self.process(broker)?.data.replicas().log(id));
+        let reached = logs.fold(0, |sum: Offset, log| sum.wrapping_add(log.end()).wrapping_add(log.committed()));
+        let (before, since) = &mut self.checks.liveness.progress[leader.0 as usize];
+        if std::mem::replace(before, reached) != reached {
+            *since = self.now;
+        }
+        *since
     }
 
     /// The well brokers, less as few as must go for the rest to reach each other.

@@ -44,14 +44,14 @@ pub struct Port {
     is_flooder: bool,
     is_dismissed: bool,
     muted_until: Moment,
-    /// When each of the unanswered requests that have gone in did so, if it is a write.
-    handled: VecDeque<Option<Duration>>,
+    /// When each of the unanswered requests that have gone in did so, and its time-out, if it is a write.
+    handled: VecDeque<Option<(Duration, Duration)>>,
     /// Present while an honest client's request waits for nothing but its turn.
     pub wait: Option<Wait>,
 }
 
 impl Port {
-    pub fn oldest_unanswered_write(&self) -> Option<Duration> {
+    pub fn oldest_unanswered_write(&self) -> Option<(Duration, Duration)> {
         self.handled.front().copied().flatten()
     }
 }
@@ -168,7 +168,7 @@ impl Driver<Client<Queues>> for Visitor<'_> {
     fn handle(&mut self, id: ConnectionId, request: Request) {
         let nanos = if request.pipelines() { NANOS_A_BYTE_WRITTEN } else { NANOS_A_BYTE_ASKED };
         self.lap += CALL + Duration::from_nanos(request.memory() as u64) * nanos;
-        let since = request.pipelines().then_some(self.at);
+        let since = request.pipelines().then(|| (self.at, request.write_timeout().unwrap_or(Duration::MAX)));
         self.port(id).handled.push_back(since);
         self.plane.handle(self.now, DataInput::ClientRequest(id, request));
     }

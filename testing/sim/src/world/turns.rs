@@ -329,6 +329,10 @@ impl Host for DataThread<'_> {
         self.process().data_thread.asleep_until = self.world.now + spent;
     }
 
+    fn backlog(&mut self, link: shoal_node::LinkId) -> usize {
+        self.world.machine(self.broker).uplink.backlog(self.world.now, link.0)
+    }
+
     fn parse(&mut self, job: ParseJob) {
         self.world.begin_parsing(self.broker, job);
     }

@@ -6,8 +6,7 @@ use std::time::Duration;
 use super::Socket;
 use crate::ms;
 
-/// The longest queue in front of a capped link. Streams keep the rest to themselves, and packets are dropped.
-const LONGEST_QUEUE: Duration = ms(100);
+const USUAL_QUEUE: Duration = ms(100);
 const LOSS_WHEN_FULL: f64 = 0.1;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -16,6 +15,8 @@ pub struct BadLink {
     pub loss: f64,
     /// Its streams share this equally, and gossip and control messages queue behind them.
     pub bytes_per_second: Option<u32>,
+    /// The longest queue in front of that, or else [`USUAL_QUEUE`]. Streams keep the rest to themselves, and packets are dropped.
+    pub queue: Option<Duration>,
 }
 
 #[derive(Default)]
@@ -30,8 +31,17 @@ impl Uplink {
     pub fn pass_packet(&mut self, now: Duration) -> (Duration, f64) {
         self.busy_until.retain(|_, until| *until > now);
         let queue = self.busy_until.values().max().map_or(Duration::ZERO, |&until| until - now);
-        let loss = self.fault.loss + if queue > LONGEST_QUEUE { LOSS_WHEN_FULL } else { 0.0 };
-        (self.fault.delay + queue.min(LONGEST_QUEUE), loss)
+        let longest = self.fault.queue.unwrap_or(USUAL_QUEUE);
+        let loss = self.fault.loss + if queue > longest { LOSS_WHEN_FULL } else { 0.0 };
+        (self.fault.delay + queue.min(longest), loss)
+    }
+
+    /// What the socket with this number keeps to itself, as it does not fit the queue.
+    pub fn backlog(&self, now: Duration, socket: u64) -> usize {
+        let left = self.busy_until.get(&socket).map_or(Duration::ZERO, |until| until.saturating_sub(now));
+        let kept = left.saturating_sub(self.fault.queue.unwrap_or(USUAL_QUEUE));
+        let sharers = self.busy_until.values().filter(|&&until| until > now).count().max(1);
+        (kept.as_secs_f64() * f64::from(self.fault.bytes_per_second.unwrap_or(0))) as usize / sharers
     }
 
     /// The delay of these bytes of a stream.

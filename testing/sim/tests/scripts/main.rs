@@ -38,6 +38,7 @@ mod old_settings;
 mod open_bugs;
 mod operators;
 mod order;
+mod overload;
 mod own_word;
 mod queues;
 mod quotas;

@@ -46,7 +46,7 @@ fn a_consumer_that_is_behind_does_not_wait_for_a_far_follower_or_a_silent_one() 
             consumer.max_bytes = 1;
             consumer.read_to(50).await;
             assert_eq!(sim.tally_of("replication: a read index lets a read pass"), 0, "while all is well");
-            sim.set_uplink(C, BadLink { delay: ms(40), loss, bytes_per_second: None });
+            sim.set_uplink(C, BadLink { delay: ms(40), loss, ..BadLink::default() });
             sim.within(50 * ms(5), "fifty fetches", consumer.read_to(100)).await;
         });
     }

@@ -10,9 +10,19 @@ use crate::{BadLink, Cut, Weather, ms, secs};
 impl Blow {
     pub(super) async fn slow_link(&mut self) {
         let (delay, loss) = (self.dice.span(ms(5), ms(100)), self.dice.pick(&[0.0, 0.0, 0.03]));
-        self.sim.set_uplink(self.victim, BadLink { delay, loss, bytes_per_second: None });
+        self.sim.set_uplink(self.victim, BadLink { delay, loss, ..BadLink::default() });
         self.hold().await;
         self.sim.set_uplink(self.victim, BadLink::default());
+    }
+
+    /// The uplinks of one broker, or of all, carry about as much as a seed's load.
+    pub(super) async fn congest(&mut self) {
+        let (rate, queue) = (self.dice.scale(50_000, 2_000_000) as u32, self.dice.span(ms(10), ms(400)));
+        let link = BadLink { bytes_per_second: Some(rate), queue: Some(queue), ..BadLink::default() };
+        let brokers = if self.dice.chance(0.5) { self.sim.brokers() } else { vec![self.victim] };
+        brokers.iter().for_each(|&broker| self.sim.set_uplink(broker, link));
+        self.hold().await;
+        brokers.iter().for_each(|&broker| self.sim.set_uplink(broker, BadLink::default()));
     }
 
     pub(super) async fn isolate(&mut self) {
