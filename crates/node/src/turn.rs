@@ -23,8 +23,8 @@ pub trait Host: Sized {
     fn parse(&mut self, job: ParseJob);
     /// Hands the data plane the inputs that have come during the visits, and should not wait for another turn.
     fn take_late_inputs(&mut self, _: Now) {}
-    /// What has been written to the link, and TCP has yet to send. It is zero if that cannot be told.
-    fn backlog(&mut self, link: LinkId) -> usize;
+    /// What has been written to the link, and TCP has yet to send. `None` if the peer's kernel has acknowledged it all.
+    fn backlog(&mut self, link: LinkId) -> Option<usize>;
     /// Called just before the poll.
     fn start_timing(&mut self) {}
     /// The thread's time since [`Self::start_timing`].
@@ -84,7 +84,7 @@ pub fn serve<H: Host>(host: &mut H, now: Now, outputs: &mut DataOutputs) -> Resu
 
 fn poll(host: &mut impl Host, now: Now, outputs: &mut DataOutputs) {
     for (peer, link) in host.parts().plane.replicas().switchboard().due_for_a_look(now.at) {
-        let bytes = host.backlog(link) as u64;
+        let bytes = host.backlog(link);
         host.parts().plane.replicas().switchboard().deliveries().note_backlog(peer, bytes);
     }
     host.start_timing();

@@ -130,8 +130,9 @@ pub(super) struct Account {
     steady: Confirmed,
     /// What the last look found, and all that has been owed since.
     backlog: u64,
-    /// Whether that is enough to be worth another look.
-    is_backed_up: bool,
+    /// The peer's kernel has all that is owed, so only its threads or its disk can be late.
+    has_arrived: bool,
+    is_worth_a_look: bool,
     looked_at: Moment,
     /// When an answer was last late, and how long it took.
     late: Option<(Moment, Duration)>,
@@ -159,6 +160,7 @@ impl Account {
         }
         confirmed.into_iter().for_each(|bytes| self.confirm(now, bytes));
         let earlier = before.saturating_sub(confirmed.unwrap_or(0));
+        self.has_arrived &= self.owed() <= earlier;
         self.backlog = (self.backlog + self.owed().saturating_sub(earlier)).min(self.owed());
         self.time(now, earlier);
         (dues.balance, dues.confirmed_at) = (self.balance(now), self.confirmed_at);
@@ -203,14 +205,17 @@ impl Account {
         self.recent.keep_last(now, horizon);
         self.steady.keep_last(now, STEADY_OVER);
         self.late.take_if(|&mut (at, took)| now - at > STEADY_OVER.max(took));
-        let delivered = match self.late.is_some() {
-            true => (self.steady.bytes as f64 * horizon.div_duration_f64(STEADY_OVER)) as u64,
-            false => self.recent.bytes,
+        let steady_in = |time: Duration| (self.steady.bytes as f64 * time.div_duration_f64(STEADY_OVER)) as u64;
+        let delivered = match (self.has_arrived, self.late) {
+            // A disk takes more in each sync the more it is given, and an idle link gains nothing by waiting.
+            (true, _) => self.recent.bytes.max(steady_in(LONGEST_HORIZON)),
+            (false, Some(_)) => steady_in(horizon),
+            (false, None) => self.recent.bytes,
         };
         // Without the constant part, leaders that share a queue would keep whatever shares they happened to have.
         let limit = LEAST_LIMIT.get().max(delivered + LEAST_LIMIT.get() / 2);
         let most_backlog = LEAST_LIMIT.get().max(limit / BACKLOGS_OF_A_LIMIT);
-        self.is_backed_up = self.backlog >= most_backlog / 2;
+        self.is_worth_a_look = self.backlog >= most_backlog / 2 || self.owed() >= limit && !self.has_arrived;
         let owed = self.owed().max(limit - most_backlog + self.backlog);
         let is_jammed = owed >= limit && now - self.silent_since > WRITE_TIMEOUT;
         let queue = self.late.filter(|_| self.steady.bytes + self.owed() > 2 * LEAST_LIMIT.get()).map(|(_, took)| took);
@@ -241,7 +246,7 @@ impl Deliveries {
     /// The peers whose links may have a backlog that matters. Each is taken to have none until [`Self::note_backlog`].
     pub(crate) fn due_for_a_look(&self, now: Moment) -> SmallVec<[BrokerId; 4]> {
         let mut accounts = self.lock();
-        let due = accounts.iter_mut().filter(|(_, it)| it.is_backed_up && now - it.looked_at >= BETWEEN_LOOKS);
+        let due = accounts.iter_mut().filter(|(_, it)| it.is_worth_a_look && now - it.looked_at >= BETWEEN_LOOKS);
         due.map(|(&id, account)| {
             (account.looked_at, account.backlog) = (now, 0);
             id
@@ -249,8 +254,11 @@ impl Deliveries {
         .collect()
     }
 
-    pub fn note_backlog(&self, peer: BrokerId, bytes: u64) {
-        self.lock().entry(peer).and_modify(|account| account.backlog = bytes.min(account.owed()));
+    /// `None` if the peer's kernel has acknowledged all that was written to the link.
+    pub fn note_backlog(&self, peer: BrokerId, bytes: Option<usize>) {
+        if let Some(account) = self.lock().get_mut(&peer) {
+            (account.backlog, account.has_arrived) = (account.owed().min(bytes.unwrap_or(0) as u64), bytes.is_none());
+        }
     }
 
     /// In the order of their ids. Any other broker is owed nothing.

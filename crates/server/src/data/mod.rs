@@ -442,8 +442,8 @@ impl Host for DataLoop {
     }
 
     /// A link that another thread has shows none. Only a data thread that is short of time gives its links away.
-    fn backlog(&mut self, link: shoal_node::LinkId) -> usize {
-        self.links.here.unsent_bytes(link.0)
+    fn backlog(&mut self, link: shoal_node::LinkId) -> Option<usize> {
+        self.links.here.backlog(link.0)
     }
 
     fn parse(&mut self, job: ParseJob) {

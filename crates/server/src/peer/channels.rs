@@ -227,9 +227,10 @@ impl Channels {
         self.open.get(&id).map_or(0, |open| open.channel.unwritten_bytes())
     }
 
-    /// The same, with what waits in the kernel.
-    pub fn unsent_bytes(&self, id: u64) -> usize {
-        self.unwritten_bytes(id) + self.open.get(&id).map_or(0, |open| open.channel.framed.stream.unsent_bytes())
+    /// The same, with what waits in the kernel. `None` if nothing is on its way.
+    pub fn backlog(&self, id: u64) -> Option<usize> {
+        let channel = &self.open.get(&id).filter(|_| !self.is_acknowledged(id))?.channel;
+        Some(channel.unwritten_bytes() + channel.framed.stream.unsent_bytes())
     }
 
     pub fn peer(&self, id: u64) -> Option<Incarnation> {

@@ -118,6 +118,12 @@ impl World {
         }
     }
 
+    /// What TCP has yet to send. `None` if all has arrived.
+    pub(super) fn backlog(&mut self, host: BrokerId, socket: Socket) -> Option<usize> {
+        self.streams.end(socket.other())?.coming.front()?;
+        Some(self.machine(host).uplink.backlog(self.now, socket))
+    }
+
     /// What was written before still arrives.
     pub fn close(&mut self, socket: Socket) {
         if self.streams.end(socket).is_some_and(|end| end.owner.is_open()) {

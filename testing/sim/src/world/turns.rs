@@ -329,8 +329,8 @@ impl Host for DataThread<'_> {
         self.process().data_thread.asleep_until = self.world.now + spent;
     }
 
-    fn backlog(&mut self, link: shoal_node::LinkId) -> usize {
-        self.world.machine(self.broker).uplink.backlog(self.world.now, link.0)
+    fn backlog(&mut self, link: shoal_node::LinkId) -> Option<usize> {
+        self.world.backlog(self.broker, super::Socket::numbered(link.0))
     }
 
     fn parse(&mut self, job: ParseJob) {
