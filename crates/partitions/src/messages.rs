@@ -123,6 +123,8 @@ pub struct Write {
 pub struct Evidence {
     /// If the log does not know the producer, this batch may be its first there, whatever its sequence.
     pub may_be_first: bool,
+    /// Its client has shown that it has no earlier batch to send. That is enough if the log has forgotten the producer.
+    pub is_earliest: bool,
     /// See [`SequenceHint::Replacement`].
     pub is_replacement: bool,
     /// What counts if nothing else is shown.
@@ -167,6 +169,8 @@ pub struct Copies {
 pub struct Gap {
     /// We lead, and the log has no batch of the producer.
     pub is_producer_unknown: bool,
+    /// We lead, and the log may have forgotten the batches that would fill the gap.
+    pub is_producer_forgotten: bool,
     /// The batch would begin a transaction, and its producer's last one here was aborted.
     pub follows_abort: bool,
     /// Its client may owe an earlier batch.

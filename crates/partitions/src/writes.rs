@@ -117,7 +117,8 @@ impl Writes {
                 return Err(Rejection::YOUNG_GAP);
             }
         }
-        if evidence.may_be_first && is_producer_unknown(replicas, id, sequence) {
+        if evidence.is_earliest && !evidence.is_replacement
+            && (evidence.may_be_first && is_producer_unknown(replicas, id, sequence) || is_producer_forgotten(now, replicas, id, sequence)) {
             return Ok(replicas.append_shown(now, id, batch, SequenceHint::First, writer)?);
         }
         let begins = |log: &&Log| !log.transactions().open().contains_key(&sequence.producer);
@@ -187,6 +188,7 @@ impl Writes {
 
     pub fn explain_gap(
         &mut self,
+        now: Now,
         waiter: Waiter,
         id: PartitionId,
         batch: Sequence,
@@ -197,6 +199,7 @@ impl Writes {
             |(connection, key)| self.owed.get(&connection).is_some_and(|it| it.has_earlier(key, batch));
         let gap = Gap {
             is_producer_unknown: is_producer_unknown(replicas, id, batch),
+            is_producer_forgotten: is_producer_forgotten(now, replicas, id, batch),
             follows_abort: replicas.log(id).is_some_and(|log| follows_abort(log, batch)),
             owes_earlier: owed.is_some_and(has_earlier),
         };
@@ -214,6 +217,11 @@ impl Transaction {
 
 fn is_producer_unknown(replicas: &Replicas, id: PartitionId, batch: Sequence) -> bool {
     replicas.leading(id).is_ok_and(|leading| !leading.log.knows_producer(batch.producer))
+}
+
+fn is_producer_forgotten(now: Now, replicas: &Replicas, id: PartitionId, batch: Sequence) -> bool {
+    let unix_ms = replicas.timekeeper().time(now).unix_ms;
+    replicas.leading(id).is_ok_and(|leading| leading.log.may_have_forgotten(batch, unix_ms))
 }
 
 fn follows_abort(log: &Log, batch: Sequence) -> bool {

@@ -101,7 +101,7 @@ pub enum Refusal {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum SequenceHint {
     None,
-    /// The log does not know its producer, which has nothing earlier to send.
+    /// The log does not know how far its producer has got, and that has nothing earlier to send.
     First,
     /// It takes the place of one that got [`Refusal::EvictedProducer`].
     Replacement,

@@ -5,7 +5,7 @@
 //! partition, so whatever was stored but not yet confirmed is stored twice. Told to retry, it fills the gap.
 //!
 //! A producer that the log does not know cannot fill its gap if its earlier batches went to a deleted topic of the same
-//! name, or were refused for good. It may begin where it is, as in Kafka, once it has shown that it has nothing earlier to
+//! name, or were refused for good, or if the log has forgotten them. It may begin where it is, as in Kafka, once it has shown that it has nothing earlier to
 //! send. A client retries from the earliest batch that it still owes, so it shows that by sending a refused batch again
 //! with no earlier one in between. How soon it does so is of no account.
 //!
@@ -52,7 +52,7 @@ impl Gaps {
         image: &Image,
         id: PartitionId,
         batch: Sequence,
-        is_producer_unknown: bool,
+        in_the_log: shoal_partitions::Gap,
         client: ClientProfile,
     ) -> Rejection {
         let (key, is_forgiven) = ((id, batch.producer), |gap: &Gap| now - gap.last_refused >= FORGIVEN);
@@ -72,7 +72,8 @@ impl Gaps {
             gap.last_refused = now;
             let is_final = now - gap.first_refused >= LASTING
                 || client.renumbers_after_refusal() && self.has_lost_a_batch == Some(batch.producer);
-            if is_final && !(is_producer_unknown && self.may_never_fill(image, id, batch)) {
+            let may_begin = in_the_log.is_producer_forgotten || in_the_log.is_producer_unknown && self.may_never_fill(image, id, batch);
+            if is_final && !may_begin {
                 return Refusal::OutOfOrderSequence.into();
             }
         }
@@ -90,19 +91,18 @@ impl Gaps {
         self.has_lost_a_batch = Some(batch.producer);
     }
 
-    /// Whether the batch is to be its producer's first in this log, whatever its sequence, should the log not know the producer.
-    pub fn lets_begin(&mut self, image: &Image, id: PartitionId, batch: Sequence) -> bool {
+    /// Whether the client has shown that it has no earlier batch to send.
+    pub fn is_earliest(&mut self, id: PartitionId, batch: Sequence) -> bool {
         let Some(&Gap { earliest, .. }) = self.open.get(&(id, batch.producer)) else { return false };
         // It has an earlier batch to send, even if that is now refused for some other reason.
         if batch.first < earliest.first {
             self.close(id, batch);
         }
         (earliest.epoch, earliest.first) == (batch.epoch, batch.first)
-            && self.may_never_fill(image, id, batch)
     }
 
     /// Whether there is a reason why a log that does not know the producer might never get its earlier batches.
-    fn may_never_fill(&self, image: &Image, id: PartitionId, batch: Sequence) -> bool {
+    pub fn may_never_fill(&self, image: &Image, id: PartitionId, batch: Sequence) -> bool {
         let has_a_namesake = |topic: &Topic| image.deleted_names().may_have_been_used(&topic.name);
         self.has_lost_a_batch == Some(batch.producer) || image.topic(id.topic).is_some_and(has_a_namesake)
     }

@@ -265,7 +265,10 @@ impl Handler for Produce {
                     replicas.send(now, message);
                     sent += 1;
                 }
-                Err(failure) => entry.stage = Stage::Failed(failure),
+                Err(failure) => {
+ entry.note_turned_away(replicas.image(), to.connection, &mut api.connections);
+ entry.stage = Stage::Failed(failure);
+ }
             }
         }
         if sent == 0 {
@@ -289,6 +292,7 @@ impl Handler for Produce {
 
     fn turn_away(mut self: Box<Self>, api: &mut Api, Call { now, replicas, to }: Call<'_>) {
         self.refuse_as_misdirected();
+        self.entries.iter().for_each(|it| it.note_turned_away(replicas.image(), to.connection, &mut api.connections));
         self.answer(to, now, replicas, api);
     }
 
@@ -435,6 +439,14 @@ impl Entry {
         Some(OwedKey(BuildHasherDefault::<DefaultHasher>::new().hash_one(named)))
     }
 
+    /// A later batch must not pass for its producer's earliest because this one never reached its partition.
+    fn note_turned_away(&self, image: &Image, from: ConnectionId, connections: &mut Connections) {
+        let id = self.topic.find(image).ok().and_then(|topic| topics::partition_of(topic, self.index).ok());
+        if let Some(((id, batch), gaps)) = id.zip(self.sequence).zip(connections.gaps(from)) {
+            gaps.is_earliest(id, batch);
+        }
+    }
+
     fn evidence(
         &self,
         image: &Image,
@@ -443,9 +455,12 @@ impl Entry {
         connections: &mut Connections,
     ) -> Evidence {
         let Stage::Appended { first_record, .. } = self.stage else { unreachable!("it has been prepared") };
-        let mut evidence = Evidence { may_be_first: false, is_replacement: false, guess: self.guessed };
+        let mut evidence = Evidence { may_be_first: false, is_earliest: false, is_replacement: false, guess: self.guessed };
         if let Some(batch) = self.sequence {
-            evidence.may_be_first = connections.gaps(from).is_some_and(|it| it.lets_begin(image, id, batch));
+            if let Some(gaps) = connections.gaps(from) {
+                evidence.is_earliest = gaps.is_earliest(id, batch);
+                evidence.may_be_first = evidence.is_earliest && gaps.may_never_fill(image, id, batch);
+            }
             evidence.is_replacement =
                 connections.given_up(from).is_some_and(|it| it.is_replaced_by(id, batch, first_record));
         }
@@ -560,18 +575,19 @@ impl Api {
         let client = connections.profile(to.connection);
         // Nothing will fill such a gap.
         let is_gap_final = gap.follows_abort
-            && !gap.owes_earlier
+            && !(gap.owes_earlier || gap.is_producer_forgotten)
             && entry.owed_key(to, connections).is_some()
             && client.abort_leaves_gaps();
         // If those gaps linger, more records are numbered meanwhile, and each fails in its turn.
         let has_stale_numbers = request.transactional_id.is_none()
+            && !gap.is_producer_forgotten
             && batch.epoch > 0
             && client.may_send_stale_sequences(to.header.version);
         entry.stage = Stage::Failed(match connections.gaps(to.connection) {
             // On OUT_OF_ORDER_SEQUENCE_NUMBER it queues the batch again, and its abort then awaits that batch's time-out.
             _ if is_gap_final => Failure::new(ErrorCode::UnknownProducerId, GAP_OF_ABORT),
             Some(gaps) if !has_stale_numbers => {
-                gaps.refuse(now.at, replicas.image(), id, batch, gap.is_producer_unknown, client).into()
+                gaps.refuse(now.at, replicas.image(), id, batch, gap, client).into()
             }
             _ => Refusal::OutOfOrderSequence.into(),
         });

@@ -101,7 +101,7 @@ impl Default for Settings {
             shed_load: false,
             fetch_from_followers: true,
             scatter_width: 20,
-            producer_state_bytes: 256 << 20,
+            producer_state_bytes: 1 << 30,
         }
     }
 }

@@ -20,7 +20,7 @@ const WORD_OF_A_DECIDER: Duration = Duration::from_millis(5);
 #[derive(Default)]
 pub struct Followers {
     /// In the order of their ids.
-    balances: Vec<(BrokerId, Balance)>,
+    pub balances: Vec<(BrokerId, Balance)>,
     /// What has gone in, and may not be in those yet. `uncounted` may be for any follower.
     admitted: BTreeMap<BrokerId, u64>,
     uncounted: u64,
@@ -97,12 +97,13 @@ impl Followers {
         bytes < self.spare
     }
 
-    /// The follower that a write must wait for. One that `has_right_of_way`, as it is light or has had its wait, passes any
-    /// that is merely full. Otherwise it would be sent from queue to queue.
-    pub fn obstacle(&self, needs: &[(BrokerId, u64)], has_right_of_way: bool) -> Option<BrokerId> {
-        let is_in_the_way = |&id: &BrokerId| match has_right_of_way {
-            true => self.balance(id).is_overdrawn(),
-            false => self.room(id) == 0 || self.queues.get(&id).is_some_and(|queue| !queue.is_empty()),
+    /// The follower that a write must wait for. One that has had its wait passes any that is merely full, or it would be sent from
+    /// queue to queue. A light one passes what those have added, too.
+    pub fn obstacle(&self, needs: &[(BrokerId, u64)], has_waited: bool, is_light: bool) -> Option<BrokerId> {
+        let is_in_the_way = |&id: &BrokerId| match (is_light, has_waited) {
+            (true, _) => self.balance(id).is_overdrawn(2),
+            (false, true) => self.balance(id).is_overdrawn(1),
+            (false, false) => self.room(id) == 0 || self.queues.get(&id).is_some_and(|queue| !queue.is_empty()),
         };
         let fullness = |&id: &BrokerId| {
             let Balance { owed, limit, .. } = self.balance(id);

@@ -395,6 +395,7 @@ impl<S: Socket> Scheduler<S> {
     pub fn report(&self, load: &mut Load) {
         let waiting = self.queues[Resource::Room].len() + self.queues.followers.waiting;
         load.shedding = Shedding { window_bytes: self.room.window.size(), waiting, ..self.counts };
+        if waiting > 0 { tracing::info!("DBG room {} q {} fq {} bear {:?} useful {:?} cong {} {:?}", self.room.in_flight, self.queues.room.len(), self.queues.followers.waiting, self.room.pressure.bearable_bytes, self.room.pressure.useful_bytes, self.room.pressure.is_congested, self.queues.followers.balances); }
         load.busiest.clone_from(&self.tenants.busiest);
         load.kept_busy = self.tenants.kept_busy.into_iter().max().filter(|&time| time > visit::LONG_VISIT);
     }

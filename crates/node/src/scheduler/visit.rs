@@ -231,8 +231,8 @@ impl<S: Socket> Scheduler<S> {
             self.needs.clear();
             if !followers.has_to_spare(request.frame_bytes() as u64) {
                 driver.followers_of(request, &mut self.needs);
-                let has_right_of_way = matches!(call, Some(Resource::Follower(_))) || is_light();
-                if let Some(follower) = followers.obstacle(&self.needs, has_right_of_way) {
+                let has_waited = matches!(call, Some(Resource::Follower(_)));
+                if let Some(follower) = followers.obstacle(&self.needs, has_waited, is_light()) {
                     mark!("node: a write waits for room at a follower");
                     return Err(Resource::Follower(follower));
                 }

@@ -124,7 +124,7 @@ impl Portion {
             Message::Write(write) => writes.handle_write(now, write, replicas),
             Message::Copies(copies) => writes.handle_copies(now, copies, replicas),
             Message::ExplainGap { waiter, id, batch, owed } => {
-                writes.explain_gap(waiter, id, batch, owed, replicas)
+                writes.explain_gap(now, waiter, id, batch, owed, replicas)
             }
             Message::Owes { connection, key, batch, .. } => writes.note_owed(connection, key, batch),
             Message::Failed { connection, id, batch } => {

@@ -24,8 +24,8 @@ impl CatchUp {
     pub(super) fn feed_rounds(&mut self, cx: &mut Context, roles: &mut Roles, to: BrokerId) {
         let round_bytes = self.round_bytes(cx, to);
         let is_ready = |cx: &mut Context| {
-            let least_hurry = least_hurry(cx, to);
-            cx.broker.links.peer(to).is_some_and(|it| it.is_ready_for_round(least_hurry, round_bytes))
+            let (least_hurry, loses_ground) = (least_hurry(cx, to), cx.broker.pace.loses_ground);
+            cx.broker.links.peer(to).is_some_and(|it| it.is_ready_for_round(least_hurry, round_bytes, loses_ground))
         };
         if is_ready(cx) && self.feed_round(cx, roles, to, next_laggard) && is_ready(cx) {
             mark!("replication: rounds of catching up overlap");
@@ -51,6 +51,8 @@ impl CatchUp {
         next: fn(Hurry, &Roles, BrokerId, &mut Backlog) -> Option<PartitionId>,
     ) -> bool {
         let round_bytes = self.round_bytes(cx, to);
+        // A small round may have as many batches.
+        let overhead = BATCH_OVERHEAD * round_bytes * self.feeders / ROUND_BYTES.get();
         let Some(peer) = cx.broker.links.peer(to) else { return false };
         let (who, Some(link_id), Some(link)) = (peer.who, peer.link(), &mut peer.link) else { return false };
         let (mut backlog, mut left) = (std::mem::take(&mut link.backlog), round_bytes);
@@ -59,9 +61,9 @@ impl CatchUp {
             && let Some(id) = next(least_hurry, roles, to, &mut backlog)
         {
             let Some(Role::Leader(leader)) = roles.get_mut(&id) else { continue };
-            match leader.feed(cx, to, left, least_hurry) {
+            match leader.feed(cx, to, (left, overhead), least_hurry) {
                 Fed::Piece { batches, bytes, hurry, more } => {
-                    left = left.saturating_sub(bytes + batches * BATCH_OVERHEAD);
+                    left = left.saturating_sub(bytes + batches * overhead);
                     cx.broker.pace.charge(hurry, bytes);
                     let queue = if leader.awaits(to) { &mut backlog.awaited } else { backlog.queue(hurry) };
                     queue.extend(more.then_some(id));

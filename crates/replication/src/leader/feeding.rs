@@ -42,8 +42,8 @@ pub enum Fed {
 }
 
 impl Leader {
-    /// Sends a lagging follower its next piece of the log.
-    pub fn feed(&mut self, cx: &mut Context, to: BrokerId, max_bytes: usize, least_hurry: Hurry) -> Fed {
+    /// Sends a lagging follower its next piece of the log, in which each batch counts for `overhead` beyond its bytes.
+    pub fn feed(&mut self, cx: &mut Context, to: BrokerId, (max_bytes, overhead): (usize, usize), least_hurry: Hurry) -> Fed {
         if !self.go_on_matching(cx, to) {
             return Fed::Loading;
         }
@@ -73,7 +73,7 @@ impl Leader {
         if hurry < least_hurry {
             return Fed::Later(hurry);
         }
-        let batches = match cx.disk.store.read_with_overhead(id, *sent, end, max_bytes, BATCH_OVERHEAD) {
+        let batches = match cx.disk.store.read_with_overhead(id, *sent, end, max_bytes, overhead) {
             Lookup::Found(batches) => batches,
             Lookup::Loading => return Fed::Loading,
             Lookup::Damaged => {

@@ -39,6 +39,7 @@ impl Leader {
         self.tell_high_watermark(cx);
         self.give_up_if_stuck(cx, &lags);
         self.count_unsent(cx);
+        for (f, l) in self.followers.iter().zip(&lags).filter(|(f, _)| f.is_full) { tracing::info!("DBG {l:?} {:?} {:?} {:?} {} {:?}", f.unstored_from, f.durability.records.synced, self.needless_from(cx, f), match f.feed { Feed::None => 0, Feed::Streaming{sent, ..} => sent, Feed::Ended{..} => -2, Feed::Unfit{..} => -3, _ => -4 }, self.proposer.proposal.is_some()); }
 
         // An arriving copy that still answers confirms no write.
         let mut awaited = self.followers.iter().zip(&lags).filter(|(follower, _)| follower.counts());
@@ -183,7 +184,7 @@ impl Leader {
             (ReplicaState::Trusted, Feed::Streaming { .. }) if is_write_failing => longest.min(SLOW),
             (ReplicaState::Trusted, Feed::Streaming { .. }) => longest,
             (ReplicaState::Trusted, Feed::None) if !follower.is_full => longest.min(NEW_SESSION),
-            _ => SLOW + usual,
+            _ => SLOW + 2 * usual,
         };
         if !follower.live || lag >= timeouts || follower.is_damaged {
             return Fitness::Unfit;

@@ -206,7 +206,7 @@ impl Leader {
             if let Feed::Streaming { session, sent, told } = &mut follower.feed {
                 if *sent != log_end {
                     cx.broker.pace.note_missed(batch.len());
-                } else if peer.has_room() && (is_awaited || !peer.dues.balance.is_overdrawn()) {
+                } else if peer.has_room() && (is_awaited || !peer.dues.balance.is_overdrawn(2)) {
                     peer.push_batch(now, *session, high_watermark, &batch);
                     (*sent, *told) = (end, high_watermark);
                     continue;

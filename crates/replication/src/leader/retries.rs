@@ -7,7 +7,7 @@
 //! |---|---|---|---|
 //! | An older epoch | | | `StaleEpoch` |
 //! | The next, or a newer epoch's first | | | New |
-//! | Further ahead | | | `OutOfOrder`, or new as a [`SequenceHint::First`] |
+//! | Further ahead, or midway for a producer that the log does not know | | | `OutOfOrder`, or new as a [`SequenceHint::First`] |
 //! | Perhaps used, by an evicted producer | | | `Unknowable`, or new as a [`SequenceHint::Replacement`], [`SequenceHint::NewEpoch`] or [`SequenceHint::Redone`] |
 //! | Used | Has no batch here yet | | `Reused`, or new as a [`SequenceHint::Redone`] |
 //! | Used, but not by one batch since the last marker | Open | | `Reused` |
@@ -95,6 +95,11 @@ impl Leader {
             SequenceHint::Replacement => log.check_replacement(header),
             _ => log.check_batch(header),
         };
+        // An earlier batch of a forgotten producer may have been refused just now, and librdkafka would take this one's success for that one's too.
+        // The order of transactional batches is kept by what their connections owe.
+        let begins_midway = |it: Sequence| it.first != 0 && !log.knows_producer(it.producer);
+        let is_in_doubt = check == Next && shown != SequenceHint::Replacement && !header.is_transactional() && header.sequence().is_some_and(begins_midway);
+        let check = if is_in_doubt { OutOfOrder } else { check };
         let Some(sequence) = header.sequence().filter(|_| check != Next) else { return Ok(Some(check)) };
         let began = log.transactions().open().get(&sequence.producer).map(|open| open.first);
         let is_used = header.is_transactional() && log.has_used(sequence);

@@ -20,6 +20,8 @@ use crate::timeouts::WRITE_TIMEOUT;
 
 /// A follower may be owed this much, however little it has confirmed.
 const LEAST_LIMIT: Threshold<u64> = threshold!("replication: bytes that any follower may be owed", 256 << 10, 1 << 10);
+/// And this much, if its link takes it all and no answer has been late. A disk shows what it can do only on writes of this size.
+const FIRST_BURST: Threshold<u64> = threshold!("replication: bytes of a first burst to a follower", 8 << 20, 1 << 10);
 /// The queue that a flood may add to an answer.
 const QUEUE: Duration = Duration::from_millis(750);
 /// An answer that takes this much more than twice the usual shows that a queue has formed.
@@ -57,9 +59,9 @@ impl Balance {
         self.owed >= self.limit
     }
 
-    /// Whether it is owed more than one last write can explain.
-    pub fn is_overdrawn(self) -> bool {
-        self.owed >= self.limit + (self.limit / BACKLOGS_OF_A_LIMIT).max(5 * LEAST_LIMIT.get())
+    /// Whether it is owed more beyond its limit than so many large writes can explain.
+    pub fn is_overdrawn(self, writes: u64) -> bool {
+        self.owed >= self.limit + writes * (self.limit / BACKLOGS_OF_A_LIMIT).max(5 * LEAST_LIMIT.get())
     }
 }
 
@@ -213,8 +215,9 @@ impl Account {
             (false, None) => self.recent.bytes,
         };
         // Without the constant part, leaders that share a queue would keep whatever shares they happened to have.
-        let limit = LEAST_LIMIT.get().max(delivered + LEAST_LIMIT.get() / 2);
-        let most_backlog = LEAST_LIMIT.get().max(limit / BACKLOGS_OF_A_LIMIT);
+        let earned = LEAST_LIMIT.get().max(delivered + LEAST_LIMIT.get() / 2);
+        let most_backlog = LEAST_LIMIT.get().max(earned / BACKLOGS_OF_A_LIMIT);
+        let limit = if self.has_arrived && self.late.is_none() { earned.max(FIRST_BURST.get()) } else { earned };
         self.is_worth_a_look = self.backlog >= most_backlog / 2 || self.owed() >= limit && !self.has_arrived;
         let owed = self.owed().max(limit - most_backlog + self.backlog);
         let is_jammed = owed >= limit && now - self.silent_since > WRITE_TIMEOUT;

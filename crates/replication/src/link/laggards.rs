@@ -38,11 +38,11 @@ impl Peer {
         self.link.as_ref().is_some_and(|link| !link.backlog.is_empty())
     }
 
-    pub fn is_ready_for_round(&self, least_hurry: Hurry, round_bytes: usize) -> bool {
+    pub fn is_ready_for_round(&self, least_hurry: Hurry, round_bytes: usize, loses_ground: bool) -> bool {
         self.link.as_ref().is_some_and(|link| {
             link.backlog.queues[least_hurry as usize..].iter().any(|queue| !queue.is_empty())
                 && link.backlog.window.has_room(round_bytes)
-                && link.has_room_for_round(self.dues.balance.is_full())
+                && link.has_room_for_round(self.dues.balance.is_full() && !loses_ground)
         })
     }
 

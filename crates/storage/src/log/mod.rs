@@ -309,6 +309,11 @@ impl Log {
         self.state.producers.last_batches()
     }
 
+    /// Whether the batch's producer may have written here, and the log has forgotten how far.
+    pub fn may_have_forgotten(&self, sequence: Sequence, unix_ms: i64) -> bool {
+        self.state.producers.may_have_forgotten(sequence, self.state.cleaning.gaps_before, unix_ms)
+    }
+
     pub fn knows_producer(&self, producer: i64) -> bool {
         self.state.producers.knows(producer)
     }
@@ -340,7 +345,12 @@ impl Log {
     }
 
     pub(crate) fn evict_producers(&mut self, tier: Tier) -> u64 {
-        self.state.producers.evict(tier)
+        let producers = &mut self.state.producers;
+        if producers.shrink_tier(tier, self.state.committed) { 0 } else { producers.evict(tier) }
+    }
+
+    pub(crate) fn forget_old_batches_of_producers(&mut self, unix_ms: i64) {
+        self.state.producers.forget_old_batches(self.state.committed, unix_ms);
     }
 
     pub(crate) fn segments(&self) -> &[Segment] {

@@ -24,6 +24,8 @@ const AT_A_NEW_LEADER: usize = 2 * REMEMBERED;
 const MOST_AWAITED: usize = 4 * AT_A_NEW_LEADER;
 /// A silent producer is forgotten after one to two of these. Kafka's default is one.
 const LAP: Duration = Duration::from_secs(24 * 60 * 60);
+/// No stock client still retries a batch of this age. If memory is short, these are forgotten first.
+const RETRIED_FOR: Duration = Duration::from_secs(10 * 60);
 /// What a producer takes besides its batches: its entry in a table that is three-fifths full.
 const PRODUCER_BYTES: u64 = 80;
 
@@ -297,6 +299,20 @@ impl Producer {
         closing.take(MOST_AWAITED).map(|at| &self.sent[at])
     }
 
+    /// How many of its oldest batches it can do without. No truncation takes its last committed one.
+    fn dispensable(&self, committed: Offset) -> usize {
+        self.sent.partition_point(|sent| sent.end_offset() <= committed).saturating_sub(1)
+    }
+
+    /// Its new batches are judged as before, and a retry of one of these is [unknowable](SequenceCheck::Unknowable).
+    fn forget_oldest(&mut self, count: usize) {
+        if count > 0 {
+            self.sent.drain(..count);
+            self.sent.shrink_to_fit();
+            self.has_skipped = true;
+        }
+    }
+
     /// Lets go of the batches that it can no longer send again.
     fn trim(&mut self, committed: Offset) {
         // A mirror leaves thousands uncommitted, and a search through those would miss the cache at each step.
@@ -376,6 +392,22 @@ impl Producers {
         !self.evicted.is_empty() && !self.knows(sequence.producer) && self.evicted.may_hold_sequence(sequence)
     }
 
+    /// Whether the log may have forgotten its producer's last batch, and so cannot tell if another is missing before this one.
+    ///
+    /// A copy of a compacted log knows nothing of a producer that had expired, or only the batches whose values were still the latest.
+    pub fn may_have_forgotten(&self, sequence: Sequence, gaps_before: Offset, unix_ms: i64) -> bool {
+        let id = sequence.producer;
+        match self.known.get(id).and_then(|producer| producer.sent.last()) {
+            None => gaps_before > 0 || self.forgotten.covers(id) || self.evicted.covers(id),
+            Some(newest) => {
+                newest.end_offset() <= gaps_before
+                    && unix_ms - newest.stamp.max_timestamp() > LAP.as_millis() as i64
+                    && !self.has_used(sequence)
+            }
+        }
+    }
+
+    /// An unknown producer may begin anywhere if it has been forgotten. Whether that is its earliest batch is for the caller to find out.
     pub fn check(&self, sequence: Sequence) -> SequenceCheck {
         let next_if = |in_order| if in_order { SequenceCheck::Next } else { SequenceCheck::OutOfOrder };
         let Some(producer) = self.known.get(sequence.producer) else {
@@ -503,6 +535,37 @@ impl Producers {
         };
         producer.push(sent, header.base_timestamp(), gaps_before);
         self.bytes[producer.tier()] += producer.bytes();
+    }
+
+    /// Forgets the batches that are too old to be retried, but for each producer's last.
+    pub fn forget_old_batches(&mut self, committed: Offset, unix_ms: i64) {
+        let is_old = |sent: &&Sent| unix_ms - sent.stamp.max_timestamp() > RETRIED_FOR.as_millis() as i64;
+        self.shrink(|it| it.sent[..it.dispensable(committed)].iter().take_while(is_old).count());
+    }
+
+    /// Has each producer forget so many of its oldest batches. Returns whether any did.
+    fn shrink(&mut self, count: impl Fn(&Producer) -> usize) -> bool {
+        let has_any = self.known.values().any(|producer| count(producer) > 0);
+        if has_any {
+            mark!("storage: producers keep fewer batches for lack of memory");
+            self.known.retain(|_, producer| {
+                producer.forget_oldest(count(producer));
+                true
+            });
+            self.recount();
+        }
+        has_any
+    }
+
+    /// Has the half of the tier that has been silent longest keep only their last batches, which gets no new batch refused.
+    /// Returns whether that has freed any memory.
+    pub fn shrink_tier(&mut self, tier: Tier, committed: Offset) -> bool {
+        let can_shrink = |producer: &&Producer| producer.tier() == tier && producer.dispensable(committed) > 0;
+        let mut ends = Vec::from_iter(self.known.values().filter(can_shrink).map(Producer::end_offset));
+        let Some(middle) = ends.len().checked_sub(1).map(|last| last / 2) else { return false };
+        let silent_from = *ends.select_nth_unstable(middle).1;
+        let is_chosen = |producer: &Producer| producer.tier() == tier && producer.end_offset() <= silent_from;
+        self.shrink(|producer| if is_chosen(producer) { producer.dispensable(committed) } else { 0 })
     }
 
     /// Evicts the quarter of the tier that has been silent longest, and returns how many that were. If the

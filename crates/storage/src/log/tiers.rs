@@ -9,6 +9,8 @@ use std::ops::{AddAssign, Index, IndexMut, SubAssign};
 
 const TIERS: usize = 6;
 const PROTECTED_SHARE: u64 = 16;
+/// Of a larger budget, producers of one batch get only this much, or a quarter. An application that makes one for each record would fill any.
+const FOR_THE_FLEETING: u64 = 256 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Tier(usize);
@@ -16,6 +18,7 @@ pub(crate) struct Tier(usize);
 impl Tier {
     /// The lowest holds no producers, but the ids of those that have expired or been evicted.
     pub const IDS: Self = Self(0);
+    const FLEETING: Self = Self(1);
     const STEADY: Self = Self(TIERS - 1);
 
     pub fn after(batches: u8) -> Self {
@@ -38,8 +41,16 @@ impl TierBytes {
 
     /// The tier that must give up some of its memory, if the total exceeds the budget. It is never empty.
     pub fn giving_way(&self, budget: u64) -> Option<Tier> {
-        let exceeds_its_share = |&tier: &Tier| self[tier] > budget / PROTECTED_SHARE;
-        (self.total() > budget).then(|| (0..TIERS).map(Tier).find(exceeds_its_share))?
+        self.giving_way_to_leave(0, budget)
+    }
+
+    /// The same, if so much is to be left free.
+    pub fn giving_way_to_leave(&self, free: u64, budget: u64) -> Option<Tier> {
+        let exceeds_its_share = |&tier: &Tier| self[tier] > (budget - free) / PROTECTED_SHARE;
+        match self.total() + free > budget {
+            true => (0..TIERS).map(Tier).find(exceeds_its_share),
+            false => (self[Tier::FLEETING] + free > FOR_THE_FLEETING.max(budget / 4)).then_some(Tier::FLEETING),
+        }
     }
 }
 

@@ -21,11 +21,13 @@ pub(super) struct ProducerBudget {
     /// The most that a checkpoint has held, and so what its files have room for.
     pub most_saved: u64,
     evictions: u64,
+    /// The log that last forgot its producers' old batches.
+    last_thinned: Option<PartitionId>,
 }
 
 impl Default for ProducerBudget {
     fn default() -> Self {
-        Self { limit: u64::MAX, used: TierBytes::default(), most_saved: 0, evictions: 0 }
+        Self { limit: u64::MAX, used: TierBytes::default(), most_saved: 0, evictions: 0, last_thinned: None }
     }
 }
 
@@ -61,6 +63,21 @@ impl Store {
         self.logs.values().for_each(|log| self.producers.used += log.producer_bytes());
     }
 
+    /// Once half of the budget is used, each sweep has the next log forget the batches that are too old to be retried. Each change of
+    /// leaders leaves five more for every producer, and producers that have gone would crowd out their successors.
+    pub(super) fn thin_producers(&mut self, unix_ms: i64) {
+        let budget = &mut self.producers;
+        if budget.used.total() + self.seat.others.producers.total() <= budget.limit / 2 {
+            return;
+        }
+        let mean = budget.used.total() / self.logs.len().max(1) as u64;
+        let full = self.logs.iter_mut().filter(|(_, log)| log.producer_bytes().total() >= mean);
+        if let Some((&id, log)) = full.min_by_key(|&(&id, _)| (Some(id) <= budget.last_thinned, id)) {
+            budget.last_thinned = Some(id);
+            log.forget_old_batches_of_producers(unix_ms);
+        }
+    }
+
     /// To be called after each change to a log. A single log has a lower limit, which bounds the message
     /// that starts a new replica, and the pause in which its table of producers is copied or rehashed.
     pub(super) fn keep_producer_budgets(&mut self, changed: PartitionId) {
@@ -85,13 +102,12 @@ impl Store {
                 return;
             }
             has_news = true;
-            let target = budget.limit - budget.limit / SLACK_SHARE;
             let mut fullest: Vec<_> = self.logs.iter_mut().collect();
             fullest.sort_unstable_by_key(|(id, log)| (Reverse(log.producer_bytes()[tier]), **id));
             let level = fullest[0].1.producer_bytes()[tier] / 4 * 3;
             for (_, log) in fullest.into_iter().take_while(|(_, log)| log.producer_bytes()[tier] > level) {
                 budget.evict(log, tier);
-                if total(budget).giving_way(target) != Some(tier) {
+                if total(budget).giving_way_to_leave(budget.limit / SLACK_SHARE, budget.limit) != Some(tier) {
                     break;
                 }
             }

@@ -13,7 +13,7 @@ use tracing::info;
 
 use crate::dice::micros;
 use crate::promise::broken;
-use crate::{BadLink, Dice, Setup, Sim, Task, TopicPartition, ms, secs};
+use crate::{BadLink, Dice, Producer, Setup, Sim, Task, TopicPartition, ms, secs};
 
 const LASTS: Duration = secs(20);
 /// The throughput is not judged before then.
@@ -47,12 +47,15 @@ impl Writers {
 
 impl Sim {
     /// Each has one write of so many bytes in flight, and then pauses.
-    pub fn writers(&self, partition: &TopicPartition, count: usize, write_bytes: u64, pause: Duration) -> Writers {
+    pub async fn writers(&self, partition: &TopicPartition, count: usize, write_bytes: u64, pause: Duration) -> Writers {
         let (acknowledged, longest_wait) = (Rc::new(Cell::new(0)), Rc::new(Cell::new(Duration::ZERO)));
-        let spawn = |_| {
-            let (partition, acknowledged, longest_wait) = (partition.clone(), Rc::clone(&acknowledged), Rc::clone(&longest_wait));
+        let mut producers = Vec::new();
+        for _ in 0..count {
+            producers.push(self.producer(partition).await);
+        }
+        let spawn = |mut producer: Producer| {
+            let (acknowledged, longest_wait) = (Rc::clone(&acknowledged), Rc::clone(&longest_wait));
             self.spawn(async move |sim| {
-                let mut producer = sim.producer(&partition).await;
                 (producer.least_record_bytes, producer.record_bytes) = (write_bytes, write_bytes + 1);
                 producer.request_timeout = REQUEST_TIMEOUT;
                 loop {
@@ -64,7 +67,7 @@ impl Sim {
                 }
             })
         };
-        Writers { tasks: (0..count).map(spawn).collect(), write_bytes, acknowledged, longest_wait }
+        Writers { tasks: producers.into_iter().map(spawn).collect(), write_bytes, acknowledged, longest_wait }
     }
 
     /// Each of the lists has a partition whose producers keep `offered` bytes in flight, and one with a light writer.
@@ -79,10 +82,15 @@ impl Sim {
         self.settle().await;
         let epochs = || Vec::from_iter(partitions.iter().map(|it| self.state_of(it).map(|it| it.epoch)));
         let refusals = || self.world().tally.get("clients: writes refused");
-        let light = Vec::from_iter(partitions.chunks(2).map(|it| self.writers(&it[1], 1, 100, ms(200))));
+        let (mut light, mut heavy) = (Vec::new(), Vec::new());
+        for pair in partitions.chunks(2) {
+            light.push(self.writers(&pair[1], 1, 100, ms(200)).await);
+        }
         self.sleep(secs(1)).await;
         let (epochs_before, refusals_before, count) = (epochs(), refusals(), (offered / write_bytes) as usize);
-        let heavy = Vec::from_iter(partitions.chunks(2).map(|it| self.writers(&it[0], count, write_bytes, ms(0))));
+        for pair in partitions.chunks(2) {
+            heavy.push(self.writers(&pair[0], count, write_bytes, ms(0)).await);
+        }
         let acknowledged = || heavy.iter().map(Writers::acknowledged_bytes).sum::<u64>();
         self.sleep(SETTLES_IN).await;
         let before = acknowledged();

@@ -270,8 +270,15 @@ impl Producer {
                 if self.take_answer(broker, first, sent, &answer).is_ok() {
                     return self.route.worked();
                 }
-                if self.hear_out(broker).await && self.was_evicted {
+                let has_heard_all = self.hear_out(broker).await;
+                if has_heard_all && self.was_evicted {
                     return;
+                }
+                // As stock clients do, it fills a gap on the same connection.
+                let message = answer.responses[0].partition_responses[0].error_message.as_deref();
+                if has_heard_all && message == Some(shoal_api::GAP_MESSAGE) {
+                    self.take_back();
+                    return self.sim.sleep(REFRESH).await;
                 }
                 let hint = answer.responses[0].partition_responses[0].current_leader.leader_id.0;
                 (hint >= 0).then_some(BrokerId(hint))

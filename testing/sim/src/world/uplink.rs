@@ -7,6 +7,8 @@ use super::Socket;
 use crate::ms;
 
 const USUAL_QUEUE: Duration = ms(100);
+/// A stream that is done so soon, as after a small answer, takes no share from a long write.
+const A_MOMENT: Duration = ms(2);
 const LOSS_WHEN_FULL: f64 = 0.1;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -49,7 +51,7 @@ impl Uplink {
         let (delay, _) = self.pass_packet(now);
         let Some(rate) = self.fault.bytes_per_second else { return delay };
         let begins = self.busy_until.remove(&from.number()).unwrap_or(now);
-        let sharers = self.busy_until.len() + 1;
+        let sharers = self.busy_until.values().filter(|&&until| until > now + A_MOMENT).count() + 1;
         let ends = begins + Duration::from_secs((bytes * sharers) as u64) / rate;
         self.busy_until.insert(from.number(), ends);
         delay.max(self.fault.delay + (ends - now))

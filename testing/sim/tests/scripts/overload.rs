@@ -48,14 +48,13 @@ fn a_flood_is_held_back_for_disks_that_only_the_followers_have() {
     });
 }
 
-/// The bytes that heavy producers get into a sound partition in five seconds, beside others whose only follower is ill.
+/// Heavy producers write to a sound partition, beside a flood whose only follower is ill.
 fn beside_an_ill_follower(illness: fn(&Sim)) {
     apart_on(usual(8), async move |sim| {
         let ((sound, _), (ill, _)) = (written(sim, "t", &[A, B]).await, written(sim, "u", &[A, C]).await);
+        let writers = sim.writers(&sound, 2, 200_000, ms(100)).await;
+        let flood = sim.writers(&ill, 160, 500_000, ms(0)).await;
         illness(sim);
-        let flood = sim.writers(&ill, 160, 500_000, ms(0));
-        sim.sleep(ms(500)).await;
-        let writers = sim.writers(&sound, 2, 200_000, ms(100));
         sim.sleep(secs(6)).await;
         assert!(writers.acknowledged_bytes() > 15 * MB, "{} bytes", writers.acknowledged_bytes());
         assert!(writers.longest_wait() < ms(300), "a write waited {:?}", writers.longest_wait());
@@ -75,8 +74,8 @@ fn a_follower_that_is_slow_or_dead_holds_back_only_the_writes_that_need_it() {
 fn writes_that_are_held_back_for_a_follower_go_on_once_it_is_dropped() {
     apart_on(usual(8), async |sim| {
         let (partition, _) = written(sim, "t", &[A, B, C]).await;
+        let writers = sim.writers(&partition, 20, 500_000, secs(60)).await;
         sim.cut_power(C);
-        let writers = sim.writers(&partition, 20, 500_000, secs(60));
         sim.expect(ms(2700), "all are acknowledged", || writers.acknowledged_bytes() == 10 * MB).await;
         writers.stop(sim);
     });
@@ -115,11 +114,11 @@ fn a_write_waits_for_its_own_timeout_while_its_link_delivers() {
         sim.configure_cluster(&[("slow.broker.detection.enable", false.to_string())]).await;
         let (busy, _) = written(sim, "t", replicas).await;
         let (_, mut patient) = written(sim, "u", replicas).await;
-        let warming = sim.writers(&busy, 10, 200_000, ms(50));
+        let warming = sim.writers(&busy, 10, 200_000, ms(50)).await;
         sim.sleep(secs(1)).await;
         warming.stop(sim);
         narrow(sim, &replicas[..1], MB, ms(20));
-        let burst = sim.writers(&busy, 40, 200_000, secs(60));
+        let burst = sim.writers(&busy, 40, 200_000, secs(60)).await;
         sim.sleep(ms(300)).await;
         let (sent, leader) = (sim.now(), replicas[0]);
         patient.request_timeout = secs(30);
@@ -134,13 +133,13 @@ fn catching_up_keeps_a_deep_queue_short() {
     apart_on(usual(8), async |sim| {
         let ((missed, _), (live, _)) = (written(sim, "t", &[A, B, C]).await, written(sim, "u", &[A, B]).await);
         drop_follower(sim, &missed, C).await;
-        let backlog = sim.writers(&missed, 4, 100_000, ms(0));
+        let backlog = sim.writers(&missed, 4, 100_000, ms(0)).await;
         sim.expect(secs(60), "it has missed much", || backlog.acknowledged_bytes() > 60 * MB).await;
         backlog.stop(sim);
         sim.sleep(secs(20)).await;
         let link = BadLink { delay: ms(20), bytes_per_second: Some(5 * MB as u32), queue: Some(secs(1)), loss: 0.0 };
         [A, B, C].into_iter().for_each(|broker| sim.set_uplink(broker, link));
-        let light = sim.writers(&live, 1, 100, ms(100));
+        let light = sim.writers(&live, 1, 100, ms(100)).await;
         sim.start(C);
         sim.expect(secs(20), "it is back", || replica_state(sim, &missed, C) == ReplicaState::Trusted).await;
         assert!(light.longest_wait() < ms(800), "a write waited {:?}", light.longest_wait());
@@ -153,7 +152,7 @@ fn and_ends_although_live_writes_fill_the_link() {
     apart_on(usual(8), async |sim| {
         let (partition, _) = written(sim, "t", &[A, B, C]).await;
         narrow(sim, &[A], 4 * MB, ms(400));
-        let flood = sim.writers(&partition, 40, 200_000, ms(0));
+        let flood = sim.writers(&partition, 40, 200_000, ms(0)).await;
         drop_follower(sim, &partition, C).await;
         sim.sleep(secs(3)).await;
         sim.start(C);

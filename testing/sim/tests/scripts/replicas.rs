@@ -113,7 +113,13 @@ fn a_restored_log_does_not_win_on_the_epoch_of_its_last_record() {
 fn a_follower_that_has_only_a_new_leaders_high_watermark_is_not_admitted() {
     apart_on(Setup { storage: Limits::default(), ..Setup::of(8) }, async |sim| {
         let (partition, mut producer) = written(sim, "t", &[A, B, C]).await;
+        let (other, _) = written(sim, "u", &[A, B]).await;
         drop_follower(sim, &partition, C).await;
+        // B may then be owed all that follows.
+        let warming = sim.writers(&other, 1, 500_000, ms(0)).await;
+        sim.expect(secs(1), "B has confirmed much", || warming.acknowledged_bytes() >= 8_000_000).await;
+        warming.stop(sim);
+        sim.sleep(ms(50)).await;
         // More than a follower is fed in one round. A commits and serves it all, and B is never told.
         [A, B].into_iter().for_each(|it| sim.hang_disk(it, Drive::Logs));
         producer.record_bytes = 2000;

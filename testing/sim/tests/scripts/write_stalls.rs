@@ -5,6 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use shoal_base::BrokerId;
+use shoal_base::failover::WRITE_TIMEOUT;
 use shoal_sim::{BadLink, Cut, JobKind, Setup, Sim, TopicPartition, ms, script, secs};
 use shoal_status::Health;
 use shoal_storage::Limits;
@@ -15,12 +16,17 @@ use crate::slow_brokers::Load;
 /// The longest time without an acknowledgement, for producers that each try one write once. A retry could be
 /// acknowledged at once, as one that is in the log already.
 pub async fn longest_write_stall(sim: &Sim, partition: &TopicPartition, time: Duration) -> Duration {
+    longest_stall_of_writes_within(secs(5), sim, partition, time).await
+}
+
+/// The same with another time-out.
+async fn longest_stall_of_writes_within(timeout: Duration, sim: &Sim, partition: &TopicPartition, time: Duration) -> Duration {
     let (until, write_stall) = (sim.now() + time, Rc::new(Cell::new((sim.now(), Duration::ZERO))));
     while sim.now() < until {
         let (partition, write_stall) = (partition.clone(), Rc::clone(&write_stall));
         sim.spawn(async move |sim| {
             let mut producer = sim.producer(&partition).await;
-            producer.request_timeout = secs(5);
+            producer.request_timeout = timeout;
             let Some(leader) = sim.leader_of(&partition) else { return };
             if producer.try_write_at(leader).await.is_ok() {
                 write_stall.update(|(last, longest)| (sim.now(), longest.max(sim.now() - last)));
@@ -116,7 +122,7 @@ fn but_no_leader_moves_when_every_disk_crawls() {
     script(Setup::of(3), async |sim| {
         let (partition, _) = written(sim, "t", &sim.brokers()).await;
         sim.brokers().into_iter().for_each(|broker| sim.delay_jobs(broker, JobKind::Wal, ms(2500)));
-        assert!(longest_write_stall(sim, &partition, FOR_GOOD).await > FAILOVER);
+        assert!(longest_stall_of_writes_within(WRITE_TIMEOUT, sim, &partition, FOR_GOOD).await > FAILOVER);
         assert_eq!(sim.state_of(&partition).unwrap().epoch.0, 0);
     });
 }
@@ -131,7 +137,7 @@ fn any_broker_says_failing_for_as_long_as_a_leader_that_stays_takes_no_write() {
         assert!(longest_write_stall(sim, &partition, FOR_GOOD).await <= FAILOVER);
         assert_ne!(sim.status_at(C).await.unwrap().health, Health::Failing);
         sim.set_uplink(A, BadLink { delay: ms(2900), ..BadLink::default() });
-        assert!(longest_write_stall(sim, &partition, FOR_GOOD).await > FAILOVER);
+        assert!(longest_stall_of_writes_within(WRITE_TIMEOUT, sim, &partition, FOR_GOOD).await > FAILOVER);
         let status = sim.status_at(C).await.unwrap();
         assert_eq!((status.health, status.partitions.read_only), (Health::Failing, 0), "{}", status.headline);
         sim.set_uplink(A, BadLink::default());
