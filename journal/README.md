@@ -144,6 +144,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [absent-replicas](absent-replicas.md): the same wait among replicas, and a restart that counts at once.
 - [check-of-absent-replicas](check-of-absent-replicas.md): an independent check of that.
 - [check-of-waits-and-histories](check-of-waits-and-histories.md): one of absent voters, ages, epochs and generations.
+- [check-of-clients-0.5.0](check-of-clients-0.5.0.md): one of stock clients, their groups and their admin calls.
 - [check-of-founding-and-copies](check-of-founding-and-copies.md): one of founding, copied folders, upgrades and listeners.
 - [check-of-fences-and-clients](check-of-fences-and-clients.md): one of late requests, passwords and quotas.
 - [check-of-one-round-and-transfers](check-of-one-round-and-transfers.md): one of writes in one round, transfers, reads at followers, erasure and the policy of health.
@@ -158,6 +159,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [house](house.md): moving and renaming, with a table from the old words to the new.
 - [names-of-0.5.0](names-of-0.5.0.md): the second renaming, and the words that stay.
 - [past-verdicts](past-verdicts.md): what earlier runs from outside showed of each promise.
+- [repeats-as-proof](repeats-as-proof.md): a transaction's request that may be a late one counts only when it comes again.
 - [late-requests](late-requests.md): a request that its client has given up undoes no later one.
 - [fence-by-opening](fence-by-opening.md): a change that destroys or grants is refused over a connection that is older than the last decision.
 - [faults-of-clients](faults-of-clients.md): no new guess about a client where Kafka fails the same history, and the remedies for KafkaJS.
@@ -180,6 +182,8 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [maintenance](maintenance.md): the controller's leave to stop, and a third replica by a move.
 - [security](security.md): TLS, logins and rights, kept off the data thread where they are slow.
 - [share-groups](share-groups.md): a leader keeps the locks, the group's coordinator the progress, and a tenure fences the two.
+- [last-deliveries](last-deliveries.md): records that have failed go in ever smaller company, and a last delivery in none.
+- [owed-letters](owed-letters.md): a death is saved first, judged after a read index, and remembered by the coordinator.
 - [scheduler](scheduler.md): one part without I/O decides whose request is next, and the simulator floods it.
 - [fairness](fairness.md): a flood waits in its own sockets, light producers pass it, and quotas slow the greedy.
 - [request-costs](request-costs.md): time is measured and charged to a user, and memory is counted where it is kept.
@@ -220,6 +224,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [containers](containers.md): the Compose file and the StatefulSet, tried without a container runtime.
 - [helm-chart](helm-chart.md): the image, the guard, and a Service for each broker, tried on a real Kubernetes.
 - [safe-plans](safe-plans.md): the order and the fence by which `shoal apply` may be cut short or raced.
+- [check-of-safe-commands](check-of-safe-commands.md): an independent check of that, and of the tests that changed with cluster version 13.
 - [operator-commands](operator-commands.md): moving replicas, a cluster in a file, and Kafka's properties.
 - [check-of-transactions-and-tiers](check-of-transactions-and-tiers.md): the audit with transactions, an object store and an upgrade, and what it found.
 - [check-of-the-standby-and-hang-ups](check-of-the-standby-and-hang-ups.md): an independent check of late syncs, of logins without a controller, and of hang-ups, which slow a producer that is over its quota.
@@ -228,7 +233,9 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [check-of-share-groups](check-of-share-groups.md): queues through faults, compaction, lost logs and standbys.
 - [check-of-several-deciders](check-of-several-deciders.md): stock clients under faults, with deciders on threads, an upgrade, and groups that change their protocol.
 - [check-of-moving-deciders-and-the-upgrade](check-of-moving-deciders-and-the-upgrade.md): deciders that leave and come home under faults, the whole upgrade from 0.4.0, and why groups stand still.
+- [check-of-clients-0.5.0](check-of-clients-0.5.0.md), [check-of-tools-0.5.0](check-of-tools-0.5.0.md): the second independent check of 0.5.0.
 - [check-of-0.5.0](check-of-0.5.0.md): the audit and the records of clients after the last fixes, and many logs through power cuts on full disks.
+- [check-of-tools-0.5.0](check-of-tools-0.5.0.md): an independent one of backups, restores, tiered storage, upgrades and maintenance.
 - [check-of-the-core-0.5.0](check-of-the-core-0.5.0.md): a second check of the core, with days that pass, and three bugs of producers that a log does not know.
 - [load-generator](load-generator.md): thousands of producers, with every record checked.
 - [harder-target](harder-target.md): one command for dense brokers in three zones, and what its runs showed.

@@ -44,16 +44,21 @@ pub struct Caller {
 }
 
 impl Caller {
+    pub fn may(&self, image: &Image, operation: Operation, kind: ResourceKind, name: &str) -> bool {
+        image.access().allows(&self.principal, self.host, operation, kind, name)
+    }
+
     /// The kind of resource on which it lacks the right for this request, if any. A topic that is gone needs none, and is
     /// found unknown.
     pub fn lacks_right(&self, image: &Image, admin: &Admin) -> Option<ResourceKind> {
         use Operation::*;
-        let lacks = |operation, kind, name: &str| {
-            (!image.access().allows(&self.principal, self.host, operation, kind, name)).then_some(kind)
-        };
+        let lacks = |operation, kind, name: &str| (!self.may(image, operation, kind, name)).then_some(kind);
         let on_cluster = |operation| lacks(operation, ResourceKind::Cluster, ResourceKind::CLUSTER_NAME);
         let on_topic = |operation, id| lacks(operation, ResourceKind::Topic, &image.topic(id)?.name);
-        match admin.bare() {
+        match admin {
+            Admin::Stamped(_, admin) | Admin::Warranted(_, admin) => {
+                on_cluster(Alter).or_else(|| self.lacks_right(image, admin))
+            }
             Admin::CreateTopic { name, .. } => {
                 on_cluster(Create).and(lacks(Create, ResourceKind::Topic, name))
             }
@@ -65,7 +70,7 @@ impl Caller {
             Admin::ConfigureGroup { group, .. } => lacks(AlterConfigs, ResourceKind::Group, group),
             Admin::DeleteRecords { partition, .. } => on_topic(Delete, partition.topic),
             Admin::ConfigureCluster { .. } | Admin::ChangeQuotas { .. } => on_cluster(AlterConfigs),
-            Admin::Rehearse(admin) => self.lacks_right(image, admin),
+            Admin::Rehearse(admin) | Admin::Planned(_, admin) => self.lacks_right(image, admin),
             _ => on_cluster(Alter),
         }
     }

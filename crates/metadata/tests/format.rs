@@ -152,6 +152,13 @@ fn one_of_each_kind() -> Vec<Record> {
                 .unwrap()
                 .into(),
         ),
+        Record::GroupConfiguredBy(
+            "queue".into(),
+            vec![(
+                "errors.deadletterqueue.topic.name".into(),
+                shoal_metadata::Caller { principal: "User:ann".into(), host: [10, 0, 0, 47].into() },
+            )],
+        ),
     ]
 }
 
@@ -225,6 +232,7 @@ fn records_and_images_keep_their_bytes() {
         kind 56: 45162ad8
         kind 57: b9bc3ab2
         kind 58: 6ab11693
+        kind 59: 3ee0149c
         image: 44fbd9b3
     "#]]
     .assert_eq(&checksums);

@@ -61,7 +61,7 @@ def joined(cluster, group="jobs"):
     return found[0]
 
 
-@case(fails="the rest are given up")
+@case(ci=True)
 def user_who_may_not_read_a_queue_has_its_records_given_up(cluster):
     """A user may read a group, and only describe its topic. It closes a member's session again and again. In the control, its own."""
     queue(cluster), user(cluster, "eve", "read --group jobs", "describe --topic t"), put_lines(cluster, "t", range(20))
@@ -86,7 +86,7 @@ def user_who_may_not_read_a_queue_has_its_records_given_up(cluster):
     )
 
 
-@case(fails="with no right on t")
+@case(ci=True)
 def dead_letters_reach_a_user_who_may_not_read_their_topic(cluster):
     """A user may configure groups, and use its own topics. It has another's dead letters copied there. In the control, not copied."""
     topic = queue(cluster)
@@ -110,7 +110,7 @@ def dead_letters_reach_a_user_who_may_not_read_their_topic(cluster):
     )
 
 
-@case(fails="a record was sent")
+@case
 def share_fetch_gives_records_after_the_right_is_gone(cluster):
     """A ShareFetch waits for a coordinator that stalls, and its user loses Read. In the control it is sent after that."""
     lock(cluster), cluster.grow(3), user(cluster, "worker", "read --topic t", "read --group *")
@@ -141,7 +141,7 @@ def share_fetch_gives_records_after_the_right_is_gone(cluster):
     )
 
 
-@case(fails="cannot change a password")
+@case
 def group_configs_stop_changes_of_passwords(cluster):
     """A user who may configure groups of its own prefix configures ever more of them. In the control, one."""
     lock(cluster), cluster.grow(1), user(cluster, "eve", "alter-configs --group eve-*"), user(cluster, "app")
@@ -160,7 +160,7 @@ def group_configs_stop_changes_of_passwords(cluster):
     return changed.returncode and f"after {made} groups, admin cannot change a password: {said(changed)}"
 
 
-@case(fails="the log has only")
+@case(ci=True)
 def audit_log_lacks_outcomes_and_denials_of_share_groups(cluster):
     """A user's reset of a share group is refused, and so is its ShareGroupDescribe. In the control, a config and a topic's offset."""
     queue(cluster), user(cluster, "eve", "all --group jobs"), joined(cluster)

@@ -29,7 +29,7 @@ def give_up(cluster, words, api):
         )
 
 
-@case(fails="and skips")
+@case
 def given_up_reset_of_a_share_group_undoes_a_later_one(cluster):
     """A `seek` to the end hangs, and is interrupted. A `seek` to the start is confirmed. Then TCP delivers the first, with its close."""
     cluster.segment(3), cluster.grow(3), cluster.create("t"), order(cluster, ["v"] * 100)
@@ -45,7 +45,7 @@ def given_up_reset_of_a_share_group_undoes_a_later_one(cluster):
     )
 
 
-@case(fails="are delivered again")
+@case
 def given_up_deletion_of_a_share_group_undoes_its_work(cluster):
     """A `group delete` hangs, and is interrupted. A member accepts 100 records and leaves. Then TCP delivers the request."""
     cluster.segment(3), cluster.grow(3), cluster.create("t"), order(cluster, ["v"] * 100), configure_group(cluster)

@@ -62,7 +62,7 @@ def jobs_done(cluster, how):
     raise AssertionError(f"the queue does not end: {ran.stderr[-200:]}")
 
 
-@case(fails="good jobs were given up")
+@case
 def bad_job_takes_its_neighbours_along(cluster):
     """One job of 300 makes a franz-go worker panic, which closes its client. In the control it exits without closing."""
     with_queue(cluster)
@@ -72,7 +72,7 @@ def bad_job_takes_its_neighbours_along(cluster):
     return undone > 2 and f"{undone} of 299 good jobs were given up, and the worker had begun none of them"
 
 
-@case(fails="good jobs were given up")
+@case
 def clean_restarts_give_up_jobs(cluster):
     """A franz-go worker ends cleanly after each 20 of 300 good jobs, and is started again. In the control it does all at once."""
     with_queue(cluster)
@@ -82,7 +82,7 @@ def clean_restarts_give_up_jobs(cluster):
     return undone > 10 and f"{undone} of 300 good jobs were given up, and the worker had begun none of them"
 
 
-@case(fails="of 10 rejected jobs")
+@case
 def waiting_dead_letters_are_dropped(cluster):
     """Ten jobs are rejected before their topic for dead letters exists. The worker stops, the broker restarts, the topic is made,
     and the group is set to its end. In the control the broker does not restart."""
@@ -102,7 +102,7 @@ def waiting_dead_letters_are_dropped(cluster):
         return f"of 10 rejected jobs, {before} had a letter after 30 s, and {after} after a seek that exited with {sought.returncode}"
 
 
-@case(fails="were copied into dead letters")
+@case
 def dead_letter_revives_a_deleted_record(cluster):
     """A member holds ten records, DeleteRecords deletes five, and it rejects all. In the control the five have a batch to themselves."""
     with_queue(cluster, **LETTERS), cluster.create("dlq.t", TAKES_LETTERS)
@@ -120,7 +120,7 @@ def dead_letter_revives_a_deleted_record(cluster):
     return revived and f"{revived} records were copied into dead letters 3 s after their deletion was confirmed"
 
 
-@case(fails="50 jobs were owed")
+@case(ci=True)
 def lag_leaves_out_an_added_partition(cluster):
     """A share group has done all and stopped. Its topic gets a second partition, and that gets 50 jobs. In the control the first does."""
     with_queue(cluster)

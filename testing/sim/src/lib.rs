@@ -41,8 +41,8 @@ pub use chaos::overload::Writers;
 pub use chaos::{has_queues, has_transactions};
 pub use check::{Cleanup, Verdict};
 pub use clients::{
-    Bookmark, CommittedReader, Connection, Consumer, Flood, Flow, Group, Habit, Junk, Lost, Member, NewTopic,
-    Position, Producer, Protocol, ShareGroup, ShareSession, Subscriber, TopicPartition,
+    Bookmark, CommittedReader, Connection, Consumer, DeadLetter, Flood, Flow, Group, Habit, Junk, Lost,
+    Member, NewTopic, Position, Producer, Protocol, ShareGroup, ShareSession, Subscriber, TopicPartition,
     TransactionalProducer, Trouble, Way, Work,
 };
 pub use dice::{Dice, ms, secs};
