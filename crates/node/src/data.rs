@@ -408,7 +408,8 @@ impl DataPlane {
     /// Also for the scheduler, after each poll.
     pub fn tell_balances(&self, now: Moment, followers: &mut Followers) {
         let (index, are_away) = (self.replicas.image().index, self.replicas.are_away());
-        followers.update(now, index, are_away, |all| self.replicas.switchboard().deliveries().balances(now, all));
+        followers
+            .update(now, index, are_away, |all| self.replicas.switchboard().deliveries().balances(now, all));
     }
 
     /// See [`api::Request::followers`].

@@ -64,7 +64,9 @@ pub fn serve<H: Host>(host: &mut H, now: Now, outputs: &mut DataOutputs) -> Resu
             let Parts { plane, clients, .. } = host.parts();
             clients.scheduler.report(load);
             // Its answers to its peers wait behind its own batches, as they would at any other leader of these partitions.
-            if plane.replicas().switchboard().deliveries().is_main_sender() & clients.scheduler.followers().take_held() {
+            if plane.replicas().switchboard().deliveries().is_main_sender()
+                & clients.scheduler.followers().take_held()
+            {
                 mark!("node: a leader's own load fills its link");
                 load.kept_busy = Some(Duration::from_secs(1));
             }

@@ -117,8 +117,10 @@ impl Writes {
                 return Err(Rejection::YOUNG_GAP);
             }
         }
-        let may_begin = evidence.is_earliest && !evidence.is_replacement
-            && (evidence.may_be_first && is_producer_unknown(replicas, id, sequence) || is_producer_forgotten(now, replicas, id, sequence));
+        let may_begin = evidence.is_earliest
+            && !evidence.is_replacement
+            && (evidence.may_be_first && is_producer_unknown(replicas, id, sequence)
+                || is_producer_forgotten(now, replicas, id, sequence));
         let begins = |log: &&Log| !log.transactions().open().contains_key(&sequence.producer);
         let explicit = transaction.as_ref().and_then(|it| it.explicit);
         let shown = match transaction.and_then(|it| Some((it.explicit, replicas.log(id).filter(begins)?))) {

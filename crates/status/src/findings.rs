@@ -34,7 +34,10 @@ pub fn verdict(from: Viewpoint<'_>, partitions: Counts, brokers: &[BrokerStatus]
     } else if let Some((what, _)) = unreadable_coordinators(from).next() {
         (Health::Failing, format!("Some {what} are refused, because their coordinator cannot read its log."))
     } else if from.image.brokers().any(|it| it.refusals.evicted && it.is_live()) {
-        (Health::Degraded, "Some writes have lately been refused, because their producers were forgotten.".to_owned())
+        (
+            Health::Degraded,
+            "Some writes have lately been refused, because their producers were forgotten.".to_owned(),
+        )
     } else if undemoted_stall(from).is_some() {
         (Health::Degraded, format!("Broker {} does not keep up, and its clients may be waiting.", from.me))
     } else if from.image.losses().open() > 0 {

@@ -72,7 +72,8 @@ impl Gaps {
             gap.last_refused = now;
             let is_final = now - gap.first_refused >= LASTING
                 || client.renumbers_after_refusal() && self.has_lost_a_batch == Some(batch.producer);
-            let may_begin = in_the_log.is_producer_forgotten || in_the_log.is_producer_unknown && self.may_never_fill(image, id, batch);
+            let may_begin = in_the_log.is_producer_forgotten
+                || in_the_log.is_producer_unknown && self.may_never_fill(image, id, batch);
             if is_final && !may_begin {
                 return Refusal::OutOfOrderSequence.into();
             }

@@ -203,7 +203,9 @@ impl Produce {
     /// The partitions that it would append to, each with so many bytes.
     pub(crate) fn appends(&self, image: &Image) -> impl Iterator<Item = (PartitionId, u32)> {
         let sound = self.entries.iter().filter(|entry| entry.error().is_none());
-        sound.filter_map(|it| Some((topics::partition_of(it.topic.find(image).ok()?, it.index).ok()?, it.bytes)))
+        sound.filter_map(|it| {
+            Some((topics::partition_of(it.topic.find(image).ok()?, it.index).ok()?, it.bytes))
+        })
     }
 
     /// Returns the bytes by which the batch has grown.
@@ -265,7 +267,15 @@ impl Handler for Produce {
                         false => None,
                     };
                     let evidence = entry.evidence(image, id, to.connection, connections);
-                    Ok(Message::Write(Write { waiter, timeout, id, batch, evidence, transaction, wants_receipt }))
+                    Ok(Message::Write(Write {
+                        waiter,
+                        timeout,
+                        id,
+                        batch,
+                        evidence,
+                        transaction,
+                        wants_receipt,
+                    }))
                 })
             };
             match message {
@@ -274,9 +284,9 @@ impl Handler for Produce {
                     sent += 1;
                 }
                 Err(failure) => {
- entry.note_turned_away(replicas.image(), to.connection, &mut api.connections);
- entry.stage = Stage::Failed(failure);
- }
+                    entry.note_turned_away(replicas.image(), to.connection, &mut api.connections);
+                    entry.stage = Stage::Failed(failure);
+                }
             }
         }
         if sent == 0 {
@@ -300,7 +310,9 @@ impl Handler for Produce {
 
     fn turn_away(mut self: Box<Self>, api: &mut Api, Call { now, replicas, to }: Call<'_>) {
         self.refuse_as_misdirected();
-        self.entries.iter().for_each(|it| it.note_turned_away(replicas.image(), to.connection, &mut api.connections));
+        self.entries
+            .iter()
+            .for_each(|it| it.note_turned_away(replicas.image(), to.connection, &mut api.connections));
         self.answer(to, now, replicas, api);
     }
 
@@ -465,7 +477,8 @@ impl Entry {
         connections: &mut Connections,
     ) -> Evidence {
         let Stage::Appended { first_record, .. } = self.stage else { unreachable!("it has been prepared") };
-        let mut evidence = Evidence { may_be_first: false, is_earliest: false, is_replacement: false, guess: self.guessed };
+        let mut evidence =
+            Evidence { may_be_first: false, is_earliest: false, is_replacement: false, guess: self.guessed };
         if let Some(batch) = self.sequence {
             if let Some(gaps) = connections.gaps(from) {
                 evidence.is_earliest = gaps.is_earliest(id, batch);

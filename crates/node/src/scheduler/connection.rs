@@ -260,8 +260,7 @@ impl<S: Socket> Connection<S> {
     /// What to charge it now, after a visit of this cost. A visit is often dear through no fault of its client: an
     /// interrupt falls into it, or another thread's turn on the core. Charged at once, each quantum of that is a round to wait.
     pub fn take_due(&mut self, cost: u64) -> u64 {
-        let (cost, quantum) =
-            (std::mem::take(&mut self.before_lending) + cost, Resource::Thread.quantum());
+        let (cost, quantum) = (std::mem::take(&mut self.before_lending) + cost, Resource::Thread.quantum());
         // Any charge would put the rest of its visit behind the whole round.
         if self.state == State::Lent && cost < quantum {
             self.before_lending = cost;

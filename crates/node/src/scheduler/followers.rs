@@ -20,7 +20,7 @@ const WORD_OF_A_DECIDER: Duration = Duration::from_millis(5);
 #[derive(Default)]
 pub struct Followers {
     /// In the order of their ids.
-    pub balances: Vec<(BrokerId, Balance)>,
+    balances: Vec<(BrokerId, Balance)>,
     /// What has gone in, and may not be in those yet. `uncounted` may be for any follower.
     admitted: BTreeMap<BrokerId, u64>,
     uncounted: u64,
@@ -89,7 +89,8 @@ impl Followers {
 
     pub fn deadline(&self) -> Option<Moment> {
         let is_outdated = self.image.1;
-        (self.waiting > 0).then(|| if is_outdated { Moment::START } else { self.updated_at + WORD_OF_A_DECIDER })
+        (self.waiting > 0)
+            .then(|| if is_outdated { Moment::START } else { self.updated_at + WORD_OF_A_DECIDER })
     }
 
     /// Whether this many bytes can go in, whoever follows their partitions.
@@ -103,7 +104,9 @@ impl Followers {
         let is_in_the_way = |&id: &BrokerId| match (is_light, has_waited) {
             (true, _) => self.balance(id).is_overdrawn(2),
             (false, true) => self.balance(id).is_overdrawn(1),
-            (false, false) => self.room(id) == 0 || self.queues.get(&id).is_some_and(|queue| !queue.is_empty()),
+            (false, false) => {
+                self.room(id) == 0 || self.queues.get(&id).is_some_and(|queue| !queue.is_empty())
+            }
         };
         let fullness = |&id: &BrokerId| {
             let Balance { owed, limit, .. } = self.balance(id);

@@ -41,7 +41,9 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use shoal_api::ConnectionId;
-use shoal_base::{BrokerId, Moment, Strangers, Threshold, TokenBucket, earliest, mark, prefetch_value, threshold};
+use shoal_base::{
+    BrokerId, Moment, Strangers, Threshold, TokenBucket, earliest, mark, prefetch_value, threshold,
+};
 use shoal_status::{Load, Shedding};
 use slab::Slab;
 
@@ -105,8 +107,9 @@ struct Queues {
 
 impl Queues {
     fn new() -> Self {
-        let [thread, room, parser, memory] = [Resource::Thread, Resource::Room, Resource::Parser, Resource::Memory]
-            .map(|resource| FairQueue::new(resource.quantum()));
+        let [thread, room, parser, memory] =
+            [Resource::Thread, Resource::Room, Resource::Parser, Resource::Memory]
+                .map(|resource| FairQueue::new(resource.quantum()));
         Self { thread, room, parser, memory, followers: Followers::default() }
     }
 
@@ -395,7 +398,6 @@ impl<S: Socket> Scheduler<S> {
     pub fn report(&self, load: &mut Load) {
         let waiting = self.queues[Resource::Room].len() + self.queues.followers.waiting;
         load.shedding = Shedding { window_bytes: self.room.window.size(), waiting, ..self.counts };
-        if waiting > 0 { tracing::info!("DBG room {} q {} fq {} bear {:?} useful {:?} cong {} {:?}", self.room.in_flight, self.queues.room.len(), self.queues.followers.waiting, self.room.pressure.bearable_bytes, self.room.pressure.useful_bytes, self.room.pressure.is_congested, self.queues.followers.balances); }
         load.busiest.clone_from(&self.tenants.busiest);
         load.kept_busy = self.tenants.kept_busy.into_iter().max().filter(|&time| time > visit::LONG_VISIT);
     }
@@ -409,7 +411,8 @@ impl<S: Socket> Scheduler<S> {
     fn next_call(&self) -> Option<Resource> {
         let room = (!self.queues[Resource::Room].is_empty()).then_some(Resource::Room);
         let follower = self.queues.followers.next().map(Resource::Follower);
-        if self.follower_is_next { follower.or(room) } else { room.or(follower) }.filter(|_| self.room.is_free())
+        if self.follower_is_next { follower.or(room) } else { room.or(follower) }
+            .filter(|_| self.room.is_free())
     }
 
     /// After any change to a connection, counts its memory again and has it wait for what it now needs.
@@ -451,7 +454,8 @@ impl<S: Socket> Scheduler<S> {
         }
         let (id, is_stranger) = (connection.id, self.tenants[connection.tenant].tenant == Tenant::Strangers);
         self.abandoned.extend(connection.is_asking().then_some(id));
-        let waited_for_room = matches!(connection.state, State::Queued { resource, .. } if resource.is_room());
+        let waited_for_room =
+            matches!(connection.state, State::Queued { resource, .. } if resource.is_room());
         if self.skip(slot).is_some() || is_stranger {
             mark!("node: a producer gives up while it waits for room", if waited_for_room);
             self.counts.gave_up += u64::from(waited_for_room);
@@ -511,9 +515,9 @@ impl<S: Socket> Scheduler<S> {
         let key = self.key(slot);
         match self.connections[slot].state {
             State::Queued { resource, .. } => {
- self.queues[resource].remove(key);
- self.queues.followers.waiting -= usize::from(matches!(resource, Resource::Follower(_)));
- }
+                self.queues[resource].remove(key);
+                self.queues.followers.waiting -= usize::from(matches!(resource, Resource::Follower(_)));
+            }
             State::Throttled { until } => _ = self.timers.remove(&(until, Timer::Connection(slot))),
             _ => return,
         }

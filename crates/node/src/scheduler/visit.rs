@@ -87,7 +87,8 @@ impl<S: Socket> Scheduler<S> {
         while self.is_behind() && !self.turn_left.is_zero() {
             // The two queues alternate, so that neither can keep the thread from the other.
             self.room_is_next = !self.room_is_next;
-            let call = self.next_call().filter(|_| self.room_is_next || self.queues[Resource::Thread].is_empty());
+            let call =
+                self.next_call().filter(|_| self.room_is_next || self.queues[Resource::Thread].is_empty());
             self.follower_is_next ^= call.is_some();
             if let Some(Resource::Follower(id)) = call {
                 self.queues.followers.note_called(id);
@@ -223,7 +224,14 @@ impl<S: Socket> Scheduler<S> {
     }
 
     /// Counts the request as unanswered, or says what room it must wait for.
-    fn admit(&mut self, now: Moment, key: Key, request: &mut Request, call: Option<Resource>, driver: &mut impl Driver<S>) -> Result<(), Resource> {
+    fn admit(
+        &mut self,
+        now: Moment,
+        key: Key,
+        request: &mut Request,
+        call: Option<Resource>,
+        driver: &mut impl Driver<S>,
+    ) -> Result<(), Resource> {
         let (connection, cost) = (&mut self.connections[key.slot], request.memory());
         if request.pipelines() {
             let (Queues { room: queue, followers, .. }, is_called) = (&mut self.queues, call.is_some());

@@ -22,18 +22,26 @@ const READS_IN_FLIGHT: Threshold<usize> = threshold!("replication: reads for one
 
 impl CatchUp {
     pub(super) fn feed_rounds(&mut self, cx: &mut Context, roles: &mut Roles, to: BrokerId) {
-        let round_bytes = self.round_bytes(cx, to);
-        let is_ready = |cx: &mut Context| {
-            let (least_hurry, loses_ground) = (least_hurry(cx, to), cx.broker.pace.loses_ground);
-            cx.broker.links.peer(to).is_some_and(|it| it.is_ready_for_round(least_hurry, round_bytes, loses_ground))
+        let is_ready = |this: &Self, cx: &mut Context| {
+            let least_hurry = least_hurry(cx, to).max(this.least_hurry_of_link(cx, to));
+            cx.broker
+                .links
+                .peer(to)
+                .is_some_and(|it| it.is_ready_for_round(least_hurry, ROUND_BYTES.get() / this.feeders))
         };
-        if is_ready(cx) && self.feed_round(cx, roles, to, next_laggard) && is_ready(cx) {
+        if is_ready(self, cx) && self.feed_round(cx, roles, to, next_laggard) && is_ready(self, cx) {
             mark!("replication: rounds of catching up overlap");
             self.due = Some(cx.now.at);
         }
         while cx.broker.links.peer(to).is_some_and(|peer| peer.is_ready_for_awaited()) {
             self.feed_round(cx, roles, to, next_awaited);
         }
+    }
+
+    fn least_hurry_of_link(&self, cx: &mut Context, to: BrokerId) -> Hurry {
+        let (round_bytes, loses_ground) = (self.round_bytes(cx, to), cx.broker.pace.loses_ground);
+        let has_enough = cx.broker.links.peer(to).is_some_and(|it| it.has_enough(round_bytes, loses_ground));
+        if has_enough { Hurry::Urgent } else { Hurry::Throttled }
     }
 
     /// Live writes wait behind a whole round, so it is a small part of what the follower has lately confirmed.
@@ -50,14 +58,14 @@ impl CatchUp {
         to: BrokerId,
         next: fn(Hurry, &Roles, BrokerId, &mut Backlog) -> Option<PartitionId>,
     ) -> bool {
-        let round_bytes = self.round_bytes(cx, to);
+        let (round_bytes, of_link) = (self.round_bytes(cx, to), self.least_hurry_of_link(cx, to));
         // A small round may have as many batches.
         let overhead = BATCH_OVERHEAD * round_bytes * self.feeders / ROUND_BYTES.get();
         let Some(peer) = cx.broker.links.peer(to) else { return false };
         let (who, Some(link_id), Some(link)) = (peer.who, peer.link(), &mut peer.link) else { return false };
         let (mut backlog, mut left) = (std::mem::take(&mut link.backlog), round_bytes);
         while left > 0
-            && let least_hurry = least_hurry(cx, to)
+            && let least_hurry = least_hurry(cx, to).max(of_link)
             && let Some(id) = next(least_hurry, roles, to, &mut backlog)
         {
             let Some(Role::Leader(leader)) = roles.get_mut(&id) else { continue };

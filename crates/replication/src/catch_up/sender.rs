@@ -234,7 +234,9 @@ impl Sender {
         {
             let (log, most) =
                 (self.logs.get_mut(&id).expect("a log that is forgotten loses its turn"), RANGE_BYTES.get());
-            let bytes = (cx.broker.pace.bytes_per_second(log.hurry) / RANGES_A_SECOND).clamp(most / 4, most).min(fitting);
+            let bytes = (cx.broker.pace.bytes_per_second(log.hurry) / RANGES_A_SECOND)
+                .clamp(most / 4, most)
+                .min(fitting);
             let plan = cx.disk.store.plan_range(cx.now, id, log.asked, bytes);
             if plan.is_none() && log.segment.is_none() {
                 log.stage = Stage::Finishing { may_go_on: false };
@@ -273,7 +275,13 @@ impl Sender {
     }
 
     /// So many deciders feed followers, with about so many senders in all.
-    pub fn send(&mut self, cx: &mut Context, roles: &mut Roles, (feeders, senders): (usize, usize), outputs: &mut Vec<Output>) {
+    pub fn send(
+        &mut self,
+        cx: &mut Context,
+        roles: &mut Roles,
+        (feeders, senders): (usize, usize),
+        outputs: &mut Vec<Output>,
+    ) {
         if let Some(round_trip) = self.round_trip.filter(|_| !self.slots.is_empty()) {
             let for_the_line = round_trip.div_duration_f64(ROUND_TRIP_OF_A_CONNECTION) as usize;
             let for_the_work = if self.turns.is_empty() { self.slots.len() } else { usize::MAX };

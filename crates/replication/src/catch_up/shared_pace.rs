@@ -22,7 +22,14 @@ pub struct SharedPace {
 
 impl SharedPace {
     pub fn new(pace: &Arc<Mutex<Pace>>, decider: Decider) -> Self {
-        Self { pace: Arc::clone(pace), decider, noted: Interval::default(), sent: 0, loses_ground: false, deadline: None }
+        Self {
+            pace: Arc::clone(pace),
+            decider,
+            noted: Interval::default(),
+            sent: 0,
+            loses_ground: false,
+            deadline: None,
+        }
     }
 
     pub fn note_wait(&mut self, wait: Duration) {

@@ -43,7 +43,13 @@ pub enum Fed {
 
 impl Leader {
     /// Sends a lagging follower its next piece of the log, in which each batch counts for `overhead` beyond its bytes.
-    pub fn feed(&mut self, cx: &mut Context, to: BrokerId, (max_bytes, overhead): (usize, usize), least_hurry: Hurry) -> Fed {
+    pub fn feed(
+        &mut self,
+        cx: &mut Context,
+        to: BrokerId,
+        (max_bytes, overhead): (usize, usize),
+        least_hurry: Hurry,
+    ) -> Fed {
         if !self.go_on_matching(cx, to) {
             return Fed::Loading;
         }
@@ -158,7 +164,9 @@ impl Leader {
     /// Writes are refused until one of those that are behind has caught up, so none of them waits for a pace or a rest.
     pub(super) fn hurry_laggards(&self, cx: &mut Context) {
         let end = cx.log(self.id).end();
-        for follower in self.followers.iter().filter(|it| matches!(it.feed, Feed::Streaming { sent, .. } if sent < end)) {
+        for follower in
+            self.followers.iter().filter(|it| matches!(it.feed, Feed::Streaming { sent, .. } if sent < end))
+        {
             cx.broker.links.peer(follower.broker).into_iter().for_each(|peer| peer.fall_behind(self.id));
         }
     }

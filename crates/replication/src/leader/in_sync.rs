@@ -16,7 +16,8 @@ use crate::link::Peer;
 use crate::message::{FromLeader, Message};
 use crate::notice::Refusal;
 use crate::timeouts::{
-    ASK_AGAIN, ASK_AGAIN_AT_LEISURE, LOST_FOR_GOOD, NEW_SESSION, PROMPT, REVIEW, SLOW, UNREACHABLE, WRITE_TIMEOUT,
+    ASK_AGAIN, ASK_AGAIN_AT_LEISURE, LOST_FOR_GOOD, NEW_SESSION, PROMPT, REVIEW, SLOW, UNREACHABLE,
+    WRITE_TIMEOUT,
 };
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -39,7 +40,6 @@ impl Leader {
         self.tell_high_watermark(cx);
         self.give_up_if_stuck(cx, &lags);
         self.count_unsent(cx);
-        for (f, l) in self.followers.iter().zip(&lags).filter(|(f, _)| f.is_full) { tracing::info!("DBG {l:?} {:?} {:?} {:?} {} {:?}", f.unstored_from, f.durability.records.synced, self.needless_from(cx, f), match f.feed { Feed::None => 0, Feed::Streaming{sent, ..} => sent, Feed::Ended{..} => -2, Feed::Unfit{..} => -3, _ => -4 }, self.proposer.proposal.is_some()); }
 
         // An arriving copy that still answers confirms no write.
         let mut awaited = self.followers.iter().zip(&lags).filter(|(follower, _)| follower.counts());
@@ -180,7 +180,11 @@ impl Leader {
         let is_write_failing = self.writes.fail_within(cx.now.at, SLOW);
         let usual = if follower.is_in_sync() { Duration::ZERO } else { self.queue_of_the_in_sync(cx) };
         let timeouts = match (follower.replica_state, &follower.feed) {
-            (ReplicaState::Trusted, Feed::Streaming { .. }) if lag >= SLOW && shares_an_overload(cx, follower) => 2 * longest,
+            (ReplicaState::Trusted, Feed::Streaming { .. })
+                if lag >= SLOW && shares_an_overload(cx, follower) =>
+            {
+                2 * longest
+            }
             (ReplicaState::Trusted, Feed::Streaming { .. }) if is_write_failing => longest.min(SLOW),
             (ReplicaState::Trusted, Feed::Streaming { .. }) => longest,
             (ReplicaState::Trusted, Feed::None) if !follower.is_full => longest.min(NEW_SESSION),
@@ -211,7 +215,8 @@ impl Leader {
                 let now = cx.now.at;
                 let welcome =
                     needed || cx.broker.links.peer(follower.broker).is_some_and(|p| !p.is_on_probation(now));
-                let close = at_the_tail && lag < PROMPT + usual && follower.durability.records.synced.is_some();
+                let close =
+                    at_the_tail && lag < PROMPT + usual && follower.durability.records.synced.is_some();
                 // A demoted broker may be slow only at work that no write waits for.
                 let allowed = serving || needed && cx.is_sidelined(follower.broker);
                 mark!("replication: a demoted follower is needed in the ISR", if allowed && !serving && close);
@@ -269,7 +274,8 @@ impl Leader {
             && counted.clone().all(|(follower, &lag)| lag <= WRITE_TIMEOUT || is_queued(follower));
         let makes_progress = is_in_a_queue || cx.now.at - self.writes.moved_at <= WRITE_TIMEOUT;
         mark!("replication: a write waits on while its partition makes progress", if is_overdue && makes_progress);
-        self.writes.stuck = self.followers.isr_size() < self.followers.safe_isr || is_overdue && !makes_progress;
+        self.writes.stuck =
+            self.followers.isr_size() < self.followers.safe_isr || is_overdue && !makes_progress;
         if self.writes.stuck {
             // The answer must agree with the ISR that clients are told, in which a fenced or full follower can stay.
             let is_too_small = self.followers.isr_size() < self.followers.min_isr;
@@ -284,7 +290,8 @@ impl Leader {
     fn count_unsent(&mut self, cx: &mut Context) {
         let log_end = cx.log(self.id).end();
         for follower in self.followers.iter_mut().filter(|follower| follower.unsent > 0) {
-            if !follower.counts() || matches!(follower.feed, Feed::Streaming { sent, .. } if sent == log_end) {
+            if !follower.counts() || matches!(follower.feed, Feed::Streaming { sent, .. } if sent == log_end)
+            {
                 follower.unsent = 0;
             } else if let Some(peer) = cx.broker.links.peer(follower.broker).filter(|_| !self.writes.stuck) {
                 peer.dues.unsent += follower.unsent;

@@ -166,7 +166,9 @@ impl Leader {
             SequenceCheck::OutOfOrder => {
                 cx.refuse_once_confirmed(self.id, writer.waiter, Refusal::OutOfOrderSequence)
             }
-            SequenceCheck::Unknowable => cx.refuse_once_confirmed(self.id, writer.waiter, Refusal::EvictedProducer),
+            SequenceCheck::Unknowable => {
+                cx.refuse_once_confirmed(self.id, writer.waiter, Refusal::EvictedProducer)
+            }
             SequenceCheck::Reused => return Err(Refusal::ReusedSequence),
             SequenceCheck::OutsideTransaction => return Err(Refusal::OutsideTransaction),
             SequenceCheck::StaleEpoch => return Err(Refusal::StaleProducerEpoch),
@@ -189,7 +191,8 @@ impl Leader {
     fn awaits_a_jam(&self, cx: &mut Context) -> bool {
         let mut counted = self.followers.iter().filter(|follower| follower.counts());
         cx.log(self.id).committed() < cx.log(self.id).end()
-            && counted.any(|it| cx.broker.links.peer(it.broker).is_some_and(|peer| peer.dues.balance.is_jammed))
+            && counted
+                .any(|it| cx.broker.links.peer(it.broker).is_some_and(|peer| peer.dues.balance.is_jammed))
     }
 
     /// Followers get the batch before our own disk has it, so all sync at the same time.

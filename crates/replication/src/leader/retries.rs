@@ -98,7 +98,10 @@ impl Leader {
         // An earlier batch of a forgotten producer may have been refused just now, and librdkafka would take this one's success for that one's too.
         // The order of transactional batches is kept by what their connections owe.
         let begins_midway = |it: Sequence| it.first != 0 && !log.knows_producer(it.producer);
-        let is_in_doubt = check == Next && shown != SequenceHint::Replacement && !header.is_transactional() && header.sequence().is_some_and(begins_midway);
+        let is_in_doubt = check == Next
+            && shown != SequenceHint::Replacement
+            && !header.is_transactional()
+            && header.sequence().is_some_and(begins_midway);
         let check = if is_in_doubt { OutOfOrder } else { check };
         let Some(sequence) = header.sequence().filter(|_| check != Next) else { return Ok(Some(check)) };
         let began = log.transactions().open().get(&sequence.producer).map(|open| open.first);

@@ -118,8 +118,11 @@ impl Writes {
     }
 
     pub fn fail(&mut self, cx: &mut Context, refusal: Refusal) {
-        let waiters =
-            self.waiting.drain(..).map(|it| it.waiter).chain(self.doubted.drain(..).map(|it| it.writer.waiter));
+        let waiters = self
+            .waiting
+            .drain(..)
+            .map(|it| it.waiter)
+            .chain(self.doubted.drain(..).map(|it| it.writer.waiter));
         cx.notices.extend(waiters.map(|waiter| Notice::Written(waiter, Err(refusal))));
     }
 

@@ -19,9 +19,11 @@ use smallvec::SmallVec;
 use crate::timeouts::WRITE_TIMEOUT;
 
 /// A follower may be owed this much, however little it has confirmed.
-const LEAST_LIMIT: Threshold<u64> = threshold!("replication: bytes that any follower may be owed", 256 << 10, 1 << 10);
+const LEAST_LIMIT: Threshold<u64> =
+    threshold!("replication: bytes that any follower may be owed", 256 << 10, 1 << 10);
 /// And this much, if its link takes it all and no answer has been late. A disk shows what it can do only on writes of this size.
-const FIRST_BURST: Threshold<u64> = threshold!("replication: bytes of a first burst to a follower", 8 << 20, 1 << 10);
+const FIRST_BURST: Threshold<u64> =
+    threshold!("replication: bytes of a first burst to a follower", 8 << 20, 1 << 10);
 /// The queue that a flood may add to an answer.
 const QUEUE: Duration = Duration::from_millis(750);
 /// An answer that takes this much more than twice the usual shows that a queue has formed.
@@ -87,7 +89,10 @@ impl Dues {
     }
 
     pub(super) fn has_news(&self, in_flight: u64) -> bool {
-        self.confirmed.is_some() || self.received + self.shown + self.unsent + in_flight > 0 || self.balance.is_full() || !self.balance.queue.is_zero()
+        self.confirmed.is_some()
+            || self.received + self.shown + self.unsent + in_flight > 0
+            || self.balance.is_full()
+            || !self.balance.queue.is_zero()
     }
 }
 
@@ -207,7 +212,8 @@ impl Account {
         self.recent.keep_last(now, horizon);
         self.steady.keep_last(now, STEADY_OVER);
         self.late.take_if(|&mut (at, took)| now - at > STEADY_OVER.max(took));
-        let steady_in = |time: Duration| (self.steady.bytes as f64 * time.div_duration_f64(STEADY_OVER)) as u64;
+        let steady_in =
+            |time: Duration| (self.steady.bytes as f64 * time.div_duration_f64(STEADY_OVER)) as u64;
         let delivered = match (self.has_arrived, self.late) {
             // A disk takes more in each sync the more it is given, and an idle link gains nothing by waiting.
             (true, _) => self.recent.bytes.max(steady_in(LONGEST_HORIZON)),
@@ -217,11 +223,15 @@ impl Account {
         // Without the constant part, leaders that share a queue would keep whatever shares they happened to have.
         let earned = LEAST_LIMIT.get().max(delivered + LEAST_LIMIT.get() / 2);
         let most_backlog = LEAST_LIMIT.get().max(earned / BACKLOGS_OF_A_LIMIT);
-        let limit = if self.has_arrived && self.late.is_none() { earned.max(FIRST_BURST.get()) } else { earned };
+        let limit =
+            if self.has_arrived && self.late.is_none() { earned.max(FIRST_BURST.get()) } else { earned };
         self.is_worth_a_look = self.backlog >= most_backlog / 2 || self.owed() >= limit && !self.has_arrived;
         let owed = self.owed().max(limit - most_backlog + self.backlog);
         let is_jammed = owed >= limit && now - self.silent_since > WRITE_TIMEOUT;
-        let queue = self.late.filter(|_| self.steady.bytes + self.owed() > 2 * LEAST_LIMIT.get()).map(|(_, took)| took);
+        let queue = self
+            .late
+            .filter(|_| self.steady.bytes + self.owed() > 2 * LEAST_LIMIT.get())
+            .map(|(_, took)| took);
         Balance { owed, limit, is_jammed, queue: queue.unwrap_or_default() }
     }
 }
@@ -249,7 +259,8 @@ impl Deliveries {
     /// The peers whose links may have a backlog that matters. Each is taken to have none until [`Self::note_backlog`].
     pub(crate) fn due_for_a_look(&self, now: Moment) -> SmallVec<[BrokerId; 4]> {
         let mut accounts = self.lock();
-        let due = accounts.iter_mut().filter(|(_, it)| it.is_worth_a_look && now - it.looked_at >= BETWEEN_LOOKS);
+        let due =
+            accounts.iter_mut().filter(|(_, it)| it.is_worth_a_look && now - it.looked_at >= BETWEEN_LOOKS);
         due.map(|(&id, account)| {
             (account.looked_at, account.backlog) = (now, 0);
             id
@@ -260,7 +271,8 @@ impl Deliveries {
     /// `None` if the peer's kernel has acknowledged all that was written to the link.
     pub fn note_backlog(&self, peer: BrokerId, bytes: Option<usize>) {
         if let Some(account) = self.lock().get_mut(&peer) {
-            (account.backlog, account.has_arrived) = (account.owed().min(bytes.unwrap_or(0) as u64), bytes.is_none());
+            (account.backlog, account.has_arrived) =
+                (account.owed().min(bytes.unwrap_or(0) as u64), bytes.is_none());
         }
     }
 
@@ -277,7 +289,8 @@ mod tests {
 
     /// Keeps a follower at its limit for 30 s. Returns the share of the line that the last 10 s used, and the last answer's time.
     fn flood(round_trip_ms: u64, bytes_a_ms: u64, write: u64, sees_backlog: bool) -> (f64, u64) {
-        let (mut account, mut dues, decider) = (Account::default(), Dues::default(), Decider::all(1).next().unwrap());
+        let (mut account, mut dues, decider) =
+            (Account::default(), Dues::default(), Decider::all(1).next().unwrap());
         let (mut flight, mut free_at, mut crossed, mut took) = (VecDeque::new(), 0, 0, 0);
         for ms in 0..30_000 {
             while let Some((sent, _)) = flight.pop_front_if(|(_, answered)| *answered <= ms) {
@@ -298,12 +311,19 @@ mod tests {
 
     #[test]
     fn it_fills_any_line_and_keeps_its_queue_short() {
-        for (round_trip_ms, sees_backlog) in [1, 40, 300, 900].into_iter().flat_map(|it| [(it, false), (it, true)]) {
-            for (bytes_a_ms, write) in [(2500, 10_000), (2500, 1_000_000), (100_000, 10_000), (100_000, 1_000_000)] {
+        for (round_trip_ms, sees_backlog) in
+            [1, 40, 300, 900].into_iter().flat_map(|it| [(it, false), (it, true)])
+        {
+            for (bytes_a_ms, write) in
+                [(2500, 10_000), (2500, 1_000_000), (100_000, 10_000), (100_000, 1_000_000)]
+            {
                 let (used, took) = flood(round_trip_ms, bytes_a_ms, write, sees_backlog);
                 let case = format!("{used:.2} of {bytes_a_ms} kB/s, in {took} ms at {round_trip_ms}");
                 assert!(used > 0.9, "{case}");
-                assert!(took < 2 * round_trip_ms + if sees_backlog { 300 } else { 900 } + 3 * write / bytes_a_ms, "{case}");
+                assert!(
+                    took < 2 * round_trip_ms + if sees_backlog { 300 } else { 900 } + 3 * write / bytes_a_ms,
+                    "{case}"
+                );
             }
         }
     }

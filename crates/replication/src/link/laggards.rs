@@ -8,8 +8,8 @@ use crate::catch_up::pace::Hurry;
 
 impl Link {
     /// Half of the window is left to the partitions that are not behind. They can delay a round, but not prevent it.
-    fn has_room_for_round(&self, is_full: bool) -> bool {
-        self.sent - self.credited < self.window() / 2 && !is_full || self.backlog.rounds.is_empty()
+    fn has_room_for_round(&self) -> bool {
+        self.sent - self.credited < self.window() / 2 || self.backlog.rounds.is_empty()
     }
 }
 
@@ -38,15 +38,22 @@ impl Peer {
         self.link.as_ref().is_some_and(|link| !link.backlog.is_empty())
     }
 
-    pub fn is_ready_for_round(&self, least_hurry: Hurry, round_bytes: usize, loses_ground: bool) -> bool {
+    pub fn is_ready_for_round(&self, least_hurry: Hurry, round_bytes: usize) -> bool {
         self.link.as_ref().is_some_and(|link| {
             link.backlog.queues[least_hurry as usize..].iter().any(|queue| !queue.is_empty())
                 && link.backlog.window.has_room(round_bytes)
-                && link.has_room_for_round(self.dues.balance.is_full() && !loses_ground)
+                && link.has_room_for_round()
         })
     }
 
+    /// Whether the link has enough on its way that only what is urgent should follow. One round is always allowed.
+    pub fn has_enough(&self, round_bytes: usize, loses_ground: bool) -> bool {
+        let is_full = self.dues.balance.is_full() && !loses_ground;
+        let backlog = self.link.as_ref().map(|link| &link.backlog).filter(|it| !it.rounds.is_empty());
+        backlog.is_some_and(|backlog| is_full || !backlog.window.has_room(round_bytes))
+    }
+
     pub fn is_ready_for_awaited(&self) -> bool {
-        self.link.as_ref().is_some_and(|link| !link.backlog.awaited.is_empty() && link.has_room_for_round(false))
+        self.link.as_ref().is_some_and(|link| !link.backlog.awaited.is_empty() && link.has_room_for_round())
     }
 }

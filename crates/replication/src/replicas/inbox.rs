@@ -201,7 +201,11 @@ impl Replicas {
                 Message::Ping => cx.broker.links.reply(way, &Message::Credit(0)),
                 Message::Credit(bytes) => {
                     let loses_ground = cx.broker.pace.loses_ground;
-                    cx.broker.links.peer(from).into_iter().for_each(|peer| peer.credit(arrived_at, bytes, loses_ground))
+                    cx.broker
+                        .links
+                        .peer(from)
+                        .into_iter()
+                        .for_each(|peer| peer.credit(arrived_at, bytes, loses_ground))
                 }
                 Message::Probe => {
                     self.roles.keys().take(1).for_each(|&id| cx.disk.store.touch(id));

@@ -560,7 +560,8 @@ impl Producers {
     /// Has the half of the tier that has been silent longest keep only their last batches, which gets no new batch refused.
     /// Returns whether that has freed any memory.
     pub fn shrink_tier(&mut self, tier: Tier, committed: Offset) -> bool {
-        let can_shrink = |producer: &&Producer| producer.tier() == tier && producer.dispensable(committed) > 0;
+        let can_shrink =
+            |producer: &&Producer| producer.tier() == tier && producer.dispensable(committed) > 0;
         let mut ends = Vec::from_iter(self.known.values().filter(can_shrink).map(Producer::end_offset));
         let Some(middle) = ends.len().checked_sub(1).map(|last| last / 2) else { return false };
         let silent_from = *ends.select_nth_unstable(middle).1;

@@ -49,7 +49,9 @@ impl TierBytes {
         let exceeds_its_share = |&tier: &Tier| self[tier] > (budget - free) / PROTECTED_SHARE;
         match self.total() + free > budget {
             true => (0..TIERS).map(Tier).find(exceeds_its_share),
-            false => (self[Tier::FLEETING] + free > FOR_THE_FLEETING.max(budget / 4)).then_some(Tier::FLEETING),
+            false => {
+                (self[Tier::FLEETING] + free > FOR_THE_FLEETING.max(budget / 4)).then_some(Tier::FLEETING)
+            }
         }
     }
 }

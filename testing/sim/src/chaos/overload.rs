@@ -47,7 +47,13 @@ impl Writers {
 
 impl Sim {
     /// Each has one write of so many bytes in flight, and then pauses.
-    pub async fn writers(&self, partition: &TopicPartition, count: usize, write_bytes: u64, pause: Duration) -> Writers {
+    pub async fn writers(
+        &self,
+        partition: &TopicPartition,
+        count: usize,
+        write_bytes: u64,
+        pause: Duration,
+    ) -> Writers {
         let (acknowledged, longest_wait) = (Rc::new(Cell::new(0)), Rc::new(Cell::new(Duration::ZERO)));
         let mut producers = Vec::new();
         for _ in 0..count {
@@ -72,7 +78,13 @@ impl Sim {
 
     /// Each of the lists has a partition whose producers keep `offered` bytes in flight, and one with a light writer.
     /// The cluster must acknowledge about `limit` bytes a second.
-    pub async fn endure_overload(&self, placements: &[Vec<BrokerId>], offered: u64, write_bytes: u64, limit: u64) {
+    pub async fn endure_overload(
+        &self,
+        placements: &[Vec<BrokerId>],
+        offered: u64,
+        write_bytes: u64,
+        limit: u64,
+    ) {
         let mut partitions = Vec::new();
         for (number, replicas) in placements.iter().enumerate() {
             for kind in ["heavy", "light"] {
@@ -87,7 +99,8 @@ impl Sim {
             light.push(self.writers(&pair[1], 1, 100, ms(200)).await);
         }
         self.sleep(secs(1)).await;
-        let (epochs_before, refusals_before, count) = (epochs(), refusals(), (offered / write_bytes) as usize);
+        let (epochs_before, refusals_before, count) =
+            (epochs(), refusals(), (offered / write_bytes) as usize);
         for pair in partitions.chunks(2) {
             heavy.push(self.writers(&pair[0], count, write_bytes, ms(0)).await);
         }
@@ -99,11 +112,16 @@ impl Sim {
         let share = (acknowledged() - before) as f64 / (limit * LASTS.as_secs()) as f64;
         let (refused, have_moved) = (refusals() - refusals_before, epochs() != epochs_before);
         let wait = light.iter().map(Writers::longest_wait).max().unwrap_or_default();
-        let is_served = light.iter().all(|it| it.acknowledged.get() >= LASTS.as_secs() / LONGEST_LIGHT_WAIT.as_secs());
+        let is_served =
+            light.iter().all(|it| it.acknowledged.get() >= LASTS.as_secs() / LONGEST_LIGHT_WAIT.as_secs());
         let figures = format!("{share:.2} of the limit, {refused} refusals, light waits of {wait:?}");
         info!("FIGURES {figures}");
         if share < LEAST_SHARE || refused > 0 || have_moved || wait >= LONGEST_LIGHT_WAIT || !is_served {
-            broken!(Progress, "overload feeds itself: {figures}{}", if have_moved { ", and leaders moved" } else { "" });
+            broken!(
+                Progress,
+                "overload feeds itself: {figures}{}",
+                if have_moved { ", and leaders moved" } else { "" }
+            );
         }
         heavy.into_iter().chain(light).for_each(|writers| writers.stop(self));
     }
@@ -122,7 +140,12 @@ pub async fn story(sim: Sim) {
     sim.settle().await;
     let dice = &mut Dice::new(sim.roll(Dice::seed));
     let (rate, queue) = (dice.scale(1 << 20, 3 << 20), dice.pick(&[ms(20), ms(100), ms(400)]));
-    let link = BadLink { delay: dice.span(ms(1), ms(20)), bytes_per_second: Some(rate as u32), queue: Some(queue), loss: 0.0 };
+    let link = BadLink {
+        delay: dice.span(ms(1), ms(20)),
+        bytes_per_second: Some(rate as u32),
+        queue: Some(queue),
+        loss: 0.0,
+    };
     sim.brokers().into_iter().for_each(|broker| sim.set_uplink(broker, link));
     let rotated = |by| Vec::from_iter(sim.brokers().into_iter().cycle().skip(by).take(3));
     let placements = Vec::from_iter((0..dice.pick(&[1, 3])).map(rotated));

@@ -193,9 +193,12 @@ impl World {
             let Some(process) = self.process(broker).filter(|process| !process.data_thread.paused) else {
                 continue;
             };
-            for (since, timeout) in process.clients.ports.values().filter_map(|port| port.oldest_unanswered_write()) {
+            for (since, timeout) in
+                process.clients.ports.values().filter_map(|port| port.oldest_unanswered_write())
+            {
                 let waited = self.now - since.max(process.data_thread.resumed_at);
-                let is_excused = self.now - progressed_at <= ANSWER_WITHIN && waited.saturating_sub(AFTER_ITS_TIMEOUT) <= timeout;
+                let is_excused = self.now - progressed_at <= ANSWER_WITHIN
+                    && waited.saturating_sub(AFTER_ITS_TIMEOUT) <= timeout;
                 if waited > ANSWER_WITHIN && !is_excused {
                     broken!(Refusal, "broker {broker} has kept a write waiting for {waited:?}");
                 }
@@ -208,7 +211,8 @@ impl World {
         let led = self.checks.order.newest.partitions().filter(|(_, it)| it.leader == Some(leader));
         let copies = led.flat_map(|(id, it)| it.brokers().filter(|&it| it != leader).map(move |it| (it, id)));
         let logs = copies.filter_map(|(broker, id)| self.process(broker)?.data.replicas().log(id));
-        let reached = logs.fold(0, |sum: Offset, log| sum.wrapping_add(log.end()).wrapping_add(log.committed()));
+        let reached =
+            logs.fold(0, |sum: Offset, log| sum.wrapping_add(log.end()).wrapping_add(log.committed()));
         let (before, since) = &mut self.checks.liveness.progress[leader.0 as usize];
         if std::mem::replace(before, reached) != reached {
             *since = self.now;

@@ -40,7 +40,8 @@ impl Uplink {
 
     /// What the socket keeps to itself, as it does not fit the queue.
     pub fn backlog(&self, now: Duration, socket: Socket) -> usize {
-        let left = self.busy_until.get(&socket.number()).map_or(Duration::ZERO, |until| until.saturating_sub(now));
+        let left =
+            self.busy_until.get(&socket.number()).map_or(Duration::ZERO, |until| until.saturating_sub(now));
         let kept = left.saturating_sub(self.fault.queue.unwrap_or(USUAL_QUEUE));
         let sharers = self.busy_until.values().filter(|&&until| until > now).count().max(1);
         (kept.as_secs_f64() * f64::from(self.fault.bytes_per_second.unwrap_or(0))) as usize / sharers

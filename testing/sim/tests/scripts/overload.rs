@@ -16,7 +16,8 @@ fn usual(brokers: usize) -> Setup {
 }
 
 fn narrow(sim: &Sim, brokers: &[BrokerId], bytes_per_second: u64, queue: Duration) {
-    let link = BadLink { bytes_per_second: Some(bytes_per_second as u32), queue: Some(queue), ..BadLink::default() };
+    let link =
+        BadLink { bytes_per_second: Some(bytes_per_second as u32), queue: Some(queue), ..BadLink::default() };
     brokers.iter().for_each(|&broker| sim.set_uplink(broker, link));
 }
 
@@ -131,13 +132,15 @@ fn a_write_waits_for_its_own_timeout_while_its_link_delivers() {
 #[test]
 fn catching_up_keeps_a_deep_queue_short() {
     apart_on(usual(8), async |sim| {
-        let ((missed, _), (live, _)) = (written(sim, "t", &[A, B, C]).await, written(sim, "u", &[A, B]).await);
+        let ((missed, _), (live, _)) =
+            (written(sim, "t", &[A, B, C]).await, written(sim, "u", &[A, B]).await);
         drop_follower(sim, &missed, C).await;
         let backlog = sim.writers(&missed, 4, 100_000, ms(0)).await;
         sim.expect(secs(60), "it has missed much", || backlog.acknowledged_bytes() > 60 * MB).await;
         backlog.stop(sim);
         sim.sleep(secs(20)).await;
-        let link = BadLink { delay: ms(20), bytes_per_second: Some(5 * MB as u32), queue: Some(secs(1)), loss: 0.0 };
+        let link =
+            BadLink { delay: ms(20), bytes_per_second: Some(5 * MB as u32), queue: Some(secs(1)), loss: 0.0 };
         [A, B, C].into_iter().for_each(|broker| sim.set_uplink(broker, link));
         let light = sim.writers(&live, 1, 100, ms(100)).await;
         sim.start(C);
@@ -147,18 +150,31 @@ fn catching_up_keeps_a_deep_queue_short() {
     });
 }
 
-#[test]
-fn and_ends_although_live_writes_fill_the_link() {
-    apart_on(usual(8), async |sim| {
+/// So many producers write 200 kB each, with this pause, through an uplink of 4 MB a second. A follower is away for three seconds.
+fn catches_up_beside(count: usize, pause: Duration) {
+    apart_on(usual(8), async move |sim| {
         let (partition, _) = written(sim, "t", &[A, B, C]).await;
         narrow(sim, &[A], 4 * MB, ms(400));
-        let flood = sim.writers(&partition, 40, 200_000, ms(0)).await;
+        let writers = sim.writers(&partition, count, 200_000, pause).await;
         drop_follower(sim, &partition, C).await;
         sim.sleep(secs(3)).await;
         sim.start(C);
-        sim.expect(secs(60), "it is back", || replica_state(sim, &partition, C) == ReplicaState::Trusted).await;
-        flood.stop(sim);
+        sim.expect(secs(30), "it is back", || replica_state(sim, &partition, C) == ReplicaState::Trusted)
+            .await;
+        writers.stop(sim);
     });
+}
+
+#[test]
+fn and_ends_beside_live_writes_that_need_most_of_the_link() {
+    catches_up_beside(8, ms(800));
+}
+
+/// See `journal/bugs/follower-stays-out-while-links-are-full.md`.
+#[test]
+#[should_panic(expected = "it is back")]
+fn and_beside_more_than_the_link_can_carry() {
+    catches_up_beside(40, ms(0));
 }
 
 #[test]

@@ -20,7 +20,12 @@ pub async fn longest_write_stall(sim: &Sim, partition: &TopicPartition, time: Du
 }
 
 /// The same with another time-out.
-async fn longest_stall_of_writes_within(timeout: Duration, sim: &Sim, partition: &TopicPartition, time: Duration) -> Duration {
+async fn longest_stall_of_writes_within(
+    timeout: Duration,
+    sim: &Sim,
+    partition: &TopicPartition,
+    time: Duration,
+) -> Duration {
     let (until, write_stall) = (sim.now() + time, Rc::new(Cell::new((sim.now(), Duration::ZERO))));
     while sim.now() < until {
         let (partition, write_stall) = (partition.clone(), Rc::clone(&write_stall));
