@@ -22,6 +22,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [cheaper-second-round](cheaper-second-round.md): what a write waits for with two rounds, the beat of 1 ms, and four ideas that gained nothing.
 - [progress-by-link](progress-by-link.md): confirmations are counted by link, and what else replication costs a message.
 - [histories](histories.md): logs note who wrote each epoch, and leader epochs never fall.
+- [admission-by-delivery](admission-by-delivery.md): a broker takes in what each follower confirms, and why answers alone tell too late of a narrow link.
 - [catching-up](catching-up.md): old data travels as ranges, straight into segments, at a pace that writers set.
 - [moves-by-bytes](moves-by-bytes.md): moves are bounded by bytes, leaders by a share, and the scrub by a deadline.
 - [read-path](read-path.md): a fetch loads only what it will serve.

@@ -1,19 +1,16 @@
 # backlog-becomes-a-storm-of-retries
 
-**Status:** open, no time. **Kind:** C.
-
-**Feature:** producing. **Title:** On narrow links a backlog becomes a storm of retries.
-
-**What is left:** On links of up to 200 Mbit/s, a backlog of producers without idempotence can leave under a third of the load getting through, until that load is stopped. With idempotence a burst moves leaders. Set quotas.
-
-**Met:** in one fault.
-
-**Test:** `backlog-becomes-a-storm-of-retries`, `burst-on-narrow-links-moves-leaders`.
+**Status:** fixed. **Kind:** C.
 
 **Found by:** an independent check of 0.5.0.
 
 **How it showed.** Three brokers carried librdkafka at 35% of their uplinks, and one was off for 20 s. A minute later 24 to 77 of 250 records a second were acknowledged. It breaks P91, P115, P62, P27.
 
-**The cause,** by reading. `Room::is_free` admits 64 MiB whatever the links deliver. `give_up_if_stuck` fails those writes after 2.8 s, though they are still replicated, and their retries fill the links. `replace_failing_leaders` then moves leaders to brokers that are as full.
+**The cause.** `Room::is_free` admits 64 MiB whatever the links deliver. `give_up_if_stuck` fails those writes after 2.8 s, though they are still replicated, and their retries fill the links. `replace_failing_leaders` then moves leaders to brokers that are as full.
 
-**A fix to try.** Admit what the links deliver, and count bytes until they are committed or cut.
+**The fix.** Each follower may be owed [what it has just confirmed](../admission-by-delivery.md), and further writes wait in their sockets. A write that has gone in waits for its own time-out while its partition makes progress.
+A leader whose own load fills its link is not blamed for its late answers, and none gives way to a successor whose batches queue too.
+
+**The tests.** The cases `backlog-becomes-a-storm-of-retries` and `burst-on-narrow-links-moves-leaders`. In the simulator, `leaders_that_follow_each_other_fill_narrow_links_and_refuse_nothing`, the other scripts of `overload.rs`, and 3 seeds in 200.
+
+**The cost.** A burst on an idle link goes in by steps of a few milliseconds. A write can now wait for its whole time-out. [Batches that take a link seconds](large-batches-outlast-narrow-links.md) are still refused at times.

@@ -1,14 +1,6 @@
 # quiet-producer-dies-at-a-new-replica
 
-**Status:** open, no time. **Kind:** E.
-
-**Feature:** producing. **Title:** After days of silence, a new replica of a compacted partition can end an idempotent producer.
-
-**What is left:** If an idempotent producer has been silent on a compacted partition for one to two days, and a replica that was built since then leads, its next write can get OUT_OF_ORDER_SEQUENCE_NUMBER. That is fatal to librdkafka. Make the producer anew.
-
-**Met:** in one fault.
-
-**Test:** `quiet-producer-dies-at-a-new-replica`.
+**Status:** fixed. **Kind:** E.
 
 **Found by:** an independent check of 0.5.0, the second.
 
@@ -21,5 +13,8 @@ A follower is told those only when it starts over, and one whose leader's log be
 - If none of the producer's records is left, the new replica takes it for one that has never written, which must begin at sequence 0.
 - If an older one is left, the new replica knows it at that old sequence, and sees a gap.
 
-**A fix to try.** Tell the expired ids at the start of each session. For the second form, also count a producer as unknown if those cover it and compaction has left a gap after its last known batch.
-Mend [quiet-producer-loses-confirmed-records](quiet-producer-loses-confirmed-records.md) first, since more producers are then exposed to that.
+**The fix.** A log that was copied with gaps may have forgotten any producer that it does not know, or whose last batch lies before a gap and is over a day old. Such a producer goes on [from its earliest batch](quiet-producer-loses-confirmed-records.md). Nothing new is sent or stored.
+
+**The test.** The case of this name.
+
+**The cost.** In such a log, a real gap behind a batch of that age is let through once its client has nothing to fill it with.

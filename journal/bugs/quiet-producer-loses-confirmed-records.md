@@ -1,14 +1,6 @@
 # quiet-producer-loses-confirmed-records
 
-**Status:** open, no time. **Kind:** A.
-
-**Feature:** producing. **Title:** An idempotent librdkafka that was silent for days can lose confirmed records.
-
-**What is left:** If a partition has forgotten an idempotent producer, after one to two days of silence there or after an eviction, and refuses its next batch for a moment, it can store the one behind that. Librdkafka then confirms both, and the first is lost, unless `max.in.flight=1` is set. Java fails the first.
-
-**Met:** in one fault.
-
-**Test:** `quiet-producer-loses-confirmed-records`, `evicted-producer-loses-confirmed-records`, `quiet-producer-of-java-fails-in-a-failover`.
+**Status:** fixed. **Kind:** A.
 
 **Found by:** an independent check of 0.5.0, the second.
 
@@ -30,5 +22,9 @@ That case holds if Java does not learn of the successor before the pause ends.
 
 The cases use large records so that librdkafka has several batches in flight. Its debug log showed one in flight at a time with batches of 99 records.
 
-**A fix to try.** Treat such a producer as one that has [outlived its topic](recreated-for-producer.md): refuse its batch once, and let it begin with the one that it shows to be its earliest (`Gaps::lets_begin`).
-To keep `owed` for every idempotent batch would not help Java, whose earlier batch is at another broker.
+**The fix.** A leader takes no batch that begins midway from a producer that its log does not know. It is refused as a young gap, which clients retry, and is stored once its connection has sent it again with no earlier one in between.
+That is how a producer that has [outlived its topic](recreated-for-producer.md) begins. An earlier batch that is turned away before it reaches its partition now counts too. Transactional batches keep their own guard.
+
+**The tests.** The cases `quiet-producer-loses-confirmed-records`, `evicted-producer-loses-confirmed-records` and `quiet-producer-of-java-fails-in-a-failover`, and `a_forgotten_producer_goes_on_only_from_its_earliest_batch`.
+
+**The cost.** One retry of a forgotten producer's first batch in each partition. It must come over the same connection, as stock clients' do.

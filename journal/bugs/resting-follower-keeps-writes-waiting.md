@@ -1,19 +1,16 @@
 # resting-follower-keeps-writes-waiting
 
-**Status:** open, no time. **Kind:** C.
-
-**Feature:** failover. **Title:** A follower behind a link that has flapped keeps writes waiting.
-
-**What is left:** If a follower's link has failed twice and the other follower then dies, writes can wait for 45 s, although the link is sound again.
-
-**Met:** in rare faults.
-
-**Test:** `resting-follower-keeps-writes-waiting`.
+**Status:** fixed. **Kind:** C.
 
 **Found by:** an independent check of 0.5.0.
 
 **How it showed.** No write was acknowledged for 38 s, with two live replicas and 100 KB to copy. It breaks P31, P115.
 
-**The cause,** by reading. `least_hurry` sends a resting follower only what is urgent, and `Progress::hurry` calls it paced even when writes need it.
+**The cause.** `least_hurry` sends a resting follower only what is urgent, and `Progress::hurry` calls it paced even when writes need it.
 
-**A fix to try.** Count a follower as urgent whenever its partition lacks replicas.
+**The fix.** While a partition cannot take writes, its followers are urgent, but for those that are being moved there. The change of metadata that makes it so puts them into the urgent queue.
+We did not end a rest at the first sounding that is answered: a link that flaps would then hold up writes that do not need it.
+
+**The tests.** The case of this name, and `a_follower_that_rests_is_fed_at_once_when_writes_need_it`.
+
+**The cost.** Such catching up obeys no pace, so other partitions' writes can feel it.

@@ -98,7 +98,7 @@ def lost_in_a_restart(cluster, producers):
     return missing and f"{len(missing)} of {len(confirmed)} confirmed records are not in the log"
 
 
-@case(fails="confirmed records are not in the log")
+@case
 def quiet_producer_loses_confirmed_records(cluster):
     """P2, P12. Idempotent producers of librdkafka are silent for 50 hours, and write again while a follower restarts.
 
@@ -110,7 +110,7 @@ def quiet_producer_loses_confirmed_records(cluster):
     return lost_in_a_restart(cluster, producers)
 
 
-@case(fails="confirmed records are not in the log")
+@case
 def evicted_producer_loses_confirmed_records(cluster):
     """P2, P12. The same with no time passing, after 200,000 other producers have written once. The control has 50,000."""
     producers = producers_that_have_written(cluster)
@@ -126,7 +126,7 @@ def talk_to(line, **environment):
     return subprocess.Popen(line, env=os.environ | environment, text=True, bufsize=1, **pipes)
 
 
-@case(fails="UnknownServerException", flaky=True)
+@case
 def quiet_producer_of_java_fails_in_a_failover(cluster):
     """P15. With three replicas, Java is silent for 50 hours. Its next record goes to a leader that has just been paused,
     and the one after that to the successor. In the control it is silent for 20 hours."""
@@ -170,7 +170,7 @@ def refused_first_batch_is_forgotten_in_a_restart(cluster):
     return outcomes != ["ok", "ok"] and f"its next two records end with {outcomes}"
 
 
-@case(fails="cannot write")
+@case
 def quiet_producer_dies_at_a_new_replica(cluster):
     """P15, P114. No fault. Two producers of librdkafka are silent for 50 hours, and others replace their latest values.
     The compacted partition then moves to other brokers. In the control they are silent for 20 hours."""

@@ -71,7 +71,7 @@ class Crowd:
             it[1:] = (it[1] + 1, 0) if number in refused else (it[1], it[2] + 1)
 
 
-@case(fails="failed for good")
+@case
 def steady_producers_of_the_brief_are_refused(cluster):
     """N2, P59. 4,000 idempotent producers each write seven records to each of a broker's 400 replicas, and nothing fails."""
     cluster.grow(1), cluster.create("t", f"--partitions {PARTITIONS}")

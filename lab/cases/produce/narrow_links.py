@@ -7,7 +7,7 @@ from support.rig import FAULT, case
 from support.wires import Stock, not_the_controller, now, short, verdict, view, wired
 
 
-@case(in_memory=True, fails="after the return")
+@case(in_memory=True)
 def backlog_becomes_a_storm_of_retries(cluster):
     """Stock librdkafka fills 35% of three uplinks of 40 Mbit/s. One machine is off for 20 s. A minute after its return, all should be well."""
     wires, writers = wired(cluster, 3, 6)
@@ -34,7 +34,7 @@ def backlog_becomes_a_storm_of_retries(cluster):
     return verdict(wires, writers, "; ".join(filter(None, [collapse, *wrong])))
 
 
-@case(in_memory=True, fails="light writers were refused")
+@case(in_memory=True)
 def burst_on_narrow_links_moves_leaders(cluster):
     """No fault. Idempotent librdkafka writes 200 MB at once, over uplinks of 40 Mbit/s, with shedding on. The control writes 5 MB."""
     wires, writers = wired(cluster, 3, 6)
@@ -58,7 +58,7 @@ def burst_on_narrow_links_moves_leaders(cluster):
     )
 
 
-@case(in_memory=True, fails="the median write took")
+@case(in_memory=True)
 def catching_up_buries_live_writes(cluster):
     """A broker that has missed 400 MB returns over uplinks of 50 Mbit/s with queues of 1 s. Nobody writes but six light writers."""
     wires, writers = wired(cluster, 3, 6, pause=0.1)

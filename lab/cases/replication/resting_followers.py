@@ -10,7 +10,7 @@ from support.requests import look_through, put
 from support.rig import FAULT, case, host
 
 
-@case(fails="no write was acknowledged")
+@case
 def resting_follower_keeps_writes_waiting(cluster):
     """P31, P115. One link loses large packets twice, for 12 s each. When it is sound again, the other follower is killed."""
     cluster.segment(5), cluster.grow(5)

@@ -350,3 +350,19 @@ fn a_retry_with_a_new_date_is_stored_once_although_its_refusal_was_not_read() {
     assert_eq!(next_outcome(), (ErrorCode::UnknownServerError.code(), -1));
     assert_ne!(next_outcome(), (0, 200), "a retry that was sent twice on one connection is stored again");
 }
+
+/// The client takes the success of a batch for that of all before it.
+#[test]
+fn a_forgotten_producer_goes_on_only_from_its_earliest_batch() {
+    const RETRY: i16 = ErrorCode::RequestTimedOut.code();
+    let mut cluster = Cluster::new(1);
+    let settings = Settings::parse([("producer.state.max.bytes".into(), "4096".into())].into()).unwrap();
+    cluster.commit([Record::SettingsChanged(Box::new(settings))]);
+    let client = cluster.connect(0);
+    (0..200).for_each(|producer| assert_eq!(write_one(&mut cluster, client, producer, 0, 1), 0));
+    let write = |first| {
+        let batch = batch(&[9], 5, Codec::None, Some(Sequence { producer: 7, epoch: 0, first, last: first }));
+        outcomes(&cluster.call(client, 9, &produce(&[(0, &batch)])))[0].0
+    };
+    assert_eq!([2, 1, 2, 1, 2].map(write), [RETRY, RETRY, RETRY, 0, 0]);
+}

@@ -19,7 +19,7 @@ pub struct Writes {
     pub doubted: Vec<Doubted>,
     /// No later epoch had begun by this round of the read barrier, since a write that was taken then has been committed.
     pub confirmed_round: u64,
-    /// When a record was last committed or acknowledged.
+    /// When a record was last committed.
     pub moved_at: Moment,
     /// Writes have waited too long for any progress, and new ones are refused until that changes.
     pub stuck: bool,
@@ -100,7 +100,7 @@ impl Writes {
 
     pub fn acknowledge_until(&mut self, cx: &mut Context, known: Offset) {
         if known > self.acknowledged {
-            (self.acknowledged, self.stuck, self.moved_at) = (known, false, cx.now.at);
+            (self.acknowledged, self.stuck) = (known, false);
             self.acknowledge(cx);
         }
     }

@@ -206,13 +206,15 @@ impl World {
         }
     }
 
-    /// Returns when a follower of this leader last got a batch, or heard of a commit.
+    /// Returns when this leader last committed a record, or one of its followers got one.
     fn note_progress(&mut self, leader: BrokerId) -> Duration {
         let led = self.checks.order.newest.partitions().filter(|(_, it)| it.leader == Some(leader));
-        let copies = led.flat_map(|(id, it)| it.brokers().filter(|&it| it != leader).map(move |it| (it, id)));
-        let logs = copies.filter_map(|(broker, id)| self.process(broker)?.data.replicas().log(id));
-        let reached =
-            logs.fold(0, |sum: Offset, log| sum.wrapping_add(log.end()).wrapping_add(log.committed()));
+        let copies = led.flat_map(|(id, it)| it.brokers().map(move |it| (it, id)));
+        let logs =
+            copies.filter_map(|(broker, id)| Some((broker, self.process(broker)?.data.replicas().log(id)?)));
+        let reached = logs.fold(0, |sum: Offset, (broker, log)| {
+            sum.wrapping_add(if broker == leader { log.committed() } else { log.end() })
+        });
         let (before, since) = &mut self.checks.liveness.progress[leader.0 as usize];
         if std::mem::replace(before, reached) != reached {
             *since = self.now;

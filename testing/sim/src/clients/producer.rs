@@ -380,7 +380,11 @@ impl Producer {
             let is_gap = error == ResponseError::OutOfOrderSequenceNumber
                 || answer.error_message.as_deref() == Some(shoal_api::GAP_MESSAGE);
             let has_forgotten = world.checks.excuses.was_reverted(broker) && error.is_retriable();
-            let is_wrong = if is_gap { sent.in_turn && !has_forgotten } else { !error.is_retriable() };
+            // A log that has evicted the producer, or let it expire, has it show that this batch is its earliest.
+            let must_repeat =
+                error.is_retriable() && (world.checks.ledger.allows_evictions || !world.skipped.is_zero());
+            let is_wrong =
+                if is_gap { sent.in_turn && !has_forgotten && !must_repeat } else { !error.is_retriable() };
             // Our timestamps are right, and it takes a majority of wrong clocks to refuse them, or the only one.
             let clocks = &world.checks.ledger.clocks;
             let is_misled = error == ResponseError::InvalidTimestamp

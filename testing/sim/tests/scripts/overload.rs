@@ -32,6 +32,17 @@ fn leaders_that_follow_each_other_fill_narrow_links_and_refuse_nothing() {
     }
 }
 
+/// See `journal/bugs/large-batches-outlast-narrow-links.md`.
+#[test]
+#[should_panic(expected = "overload feeds itself")]
+fn nor_do_batches_that_take_a_link_seconds() {
+    apart_on(usual(8), async |sim| {
+        narrow(sim, &[A, B, C], MB / 2, ms(100));
+        let placements = [[A, B, C], [B, C, A], [C, A, B]].map(Vec::from);
+        sim.endure_overload(&placements, 5 * MB, MB, 3 * MB / 4).await;
+    });
+}
+
 #[test]
 fn a_leader_whose_own_load_fills_its_link_stays() {
     script(usual(3), async |sim| {
