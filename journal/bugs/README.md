@@ -3,7 +3,7 @@
 Each has a file that tells how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. A bug's kind is (A) lost data, (B) a wrong answer,
 (C) a crash or hang, (D) a security hole, or (E) another broken promise. What is left of each is under [Known issues](../../docs/known-issues.md).
 
-## Fixed (795)
+## Fixed (801)
 
 - **Lost data:** [a-seed-outvotes-a-survivor](a-seed-outvotes-a-survivor.md), [abandoned-request](abandoned-request.md),
   [apply-deletes-records-that-the-file-keeps](apply-deletes-records-that-the-file-keeps.md),
@@ -100,9 +100,10 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [promote-leaves-out-a-partition-that-is-added-meanwhile](promote-leaves-out-a-partition-that-is-added-meanwhile.md),
   [promote-misses-a-slow-writer](promote-misses-a-slow-writer.md), [promotion-drops-changes-made-meanwhile](promotion-drops-changes-made-meanwhile.md),
   [promotion-expires-the-input-that-was-held](promotion-expires-the-input-that-was-held.md),
-  [promotion-trims-a-held-tiered-input](promotion-trims-a-held-tiered-input.md), [raise-leaves-compaction-unlimited](raise-leaves-compaction-unlimited.md),
-  [read-error-while-setting-aside](read-error-while-setting-aside.md), [read-errors-for-a-moment](read-errors-for-a-moment.md),
-  [rebuilt-copy-compacts-a-committed-record-away](rebuilt-copy-compacts-a-committed-record-away.md),
+  [promotion-trims-a-held-tiered-input](promotion-trims-a-held-tiered-input.md),
+  [quiet-producer-loses-confirmed-records](quiet-producer-loses-confirmed-records.md),
+  [raise-leaves-compaction-unlimited](raise-leaves-compaction-unlimited.md), [read-error-while-setting-aside](read-error-while-setting-aside.md),
+  [read-errors-for-a-moment](read-errors-for-a-moment.md), [rebuilt-copy-compacts-a-committed-record-away](rebuilt-copy-compacts-a-committed-record-away.md),
   [recent-rollback-is-unseen-beside-whole-metadata](recent-rollback-is-unseen-beside-whole-metadata.md), [recreated-topic](recreated-topic.md),
   [refused-bytes-expire-records](refused-bytes-expire-records.md), [refused-restore-deletes-live-records](refused-restore-deletes-live-records.md),
   [remade-output-makes-a-commit-safe](remade-output-makes-a-commit-safe.md), [reminder-makes-kafkajs-lose-records](reminder-makes-kafkajs-lose-records.md),
@@ -266,6 +267,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [standby-of-version-10-tears-a-transaction-in-silence](standby-of-version-10-tears-a-transaction-in-silence.md),
   [static-member-stays](static-member-stays.md), [status-advises-a-reboot-that-stops-writes](status-advises-a-reboot-that-stops-writes.md),
   [status-hides-a-name-that-a-drained-broker-holds](status-hides-a-name-that-a-drained-broker-holds.md), [status-misjudges-damage](status-misjudges-damage.md),
+  [steady-producers-of-the-brief-are-refused](steady-producers-of-the-brief-are-refused.md),
   [step-back-sends-a-group-to-the-start](step-back-sends-a-group-to-the-start.md),
   [stock-list-misses-groups-in-a-clean-restart](stock-list-misses-groups-in-a-clean-restart.md),
   [trimmed-standby-tells-a-wrong-end-of-the-sources-epoch](trimmed-standby-tells-a-wrong-end-of-the-sources-epoch.md),
@@ -283,6 +285,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [abort-after-a-lost-request-ends-librdkafka](abort-after-a-lost-request-ends-librdkafka.md),
   [abort-of-librdkafka-stalls-the-next-transaction](abort-of-librdkafka-stalls-the-next-transaction.md),
   [arrival-cannot-reach-leader](arrival-cannot-reach-leader.md), [assignments-pass-the-limit-of-groups](assignments-pass-the-limit-of-groups.md),
+  [backlog-becomes-a-storm-of-retries](backlog-becomes-a-storm-of-retries.md),
   [bad-sector-ends-a-broker-after-every-start](bad-sector-ends-a-broker-after-every-start.md), [batch-outlasts-link](batch-outlasts-link.md),
   [blocked-log](blocked-log.md), [busy-partition-hides-a-quiet-ones-end](busy-partition-hides-a-quiet-ones-end.md),
   [clean-stop-lists-no-brokers](clean-stop-lists-no-brokers.md), [colliding-producer-ids](colliding-producer-ids.md),
@@ -347,7 +350,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [refused-metadata-ends-a-transactional-kafkajs](refused-metadata-ends-a-transactional-kafkajs.md),
   [reopened-transaction-stops-every-reader](reopened-transaction-stops-every-reader.md), [reset-handshake](reset-handshake.md),
   [restart-fails-the-transaction-after-an-abort](restart-fails-the-transaction-after-an-abort.md),
-  [retention-starves-compaction](retention-starves-compaction.md), [retry-after-an-earlier-abort-is-refused](retry-after-an-earlier-abort-is-refused.md),
+  [resting-follower-keeps-writes-waiting](resting-follower-keeps-writes-waiting.md), [retention-starves-compaction](retention-starves-compaction.md),
+  [retry-after-an-earlier-abort-is-refused](retry-after-an-earlier-abort-is-refused.md),
   [returning-leader-refuses-every-batch](returning-leader-refuses-every-batch.md), [routers-address](routers-address.md),
   [seek-of-last-records-fails-beside-retention](seek-of-last-records-fails-beside-retention.md),
   [short-key-lets-a-stranger-end-the-broker](short-key-lets-a-stranger-end-the-broker.md),
@@ -404,6 +408,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [broker-without-authorities-cannot-use-s3](broker-without-authorities-cannot-use-s3.md), [busy-controller-is-deposed](busy-controller-is-deposed.md),
   [busy-log-starves-scrub](busy-log-starves-scrub.md), [busy-partition-never-catches-up](busy-partition-never-catches-up.md),
   [busy-standby-has-whole-transactions](busy-standby-has-whole-transactions.md), [candidate-helps-its-rival](candidate-helps-its-rival.md),
+  [catching-up-buries-live-writes](catching-up-buries-live-writes.md),
   [clean-stop-is-not-believed-of-a-moved-folder](clean-stop-is-not-believed-of-a-moved-folder.md), [closed-window-resets](closed-window-resets.md),
   [command-config-changes-passwords-that-clients-take](command-config-changes-passwords-that-clients-take.md),
   [commit-stays-torn-below-the-minimum](commit-stays-torn-below-the-minimum.md), [compaction-never-fits](compaction-never-fits.md),
@@ -466,7 +471,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [pauses-put-off-the-rebuild](pauses-put-off-the-rebuild.md), [pinned-id-dead-end](pinned-id-dead-end.md), [placement-leaves-a-gap](placement-leaves-a-gap.md),
   [promise-beyond-the-end](promise-beyond-the-end.md), [proxy-needs-dns](proxy-needs-dns.md), [proxy-reload](proxy-reload.md),
   [quick-guessing](quick-guessing.md), [quiet-batches-pin-whole-frames](quiet-batches-pin-whole-frames.md),
-  [quiet-topic-outstays-segment-ms](quiet-topic-outstays-segment-ms.md),
+  [quiet-producer-dies-at-a-new-replica](quiet-producer-dies-at-a-new-replica.md), [quiet-topic-outstays-segment-ms](quiet-topic-outstays-segment-ms.md),
   [quota-of-a-crowd-holds-back-another-client](quota-of-a-crowd-holds-back-another-client.md), [rare-hiccups](rare-hiccups.md),
   [reassignment-undone](reassignment-undone.md), [record-deleted-before-its-upload-is-never-erased](record-deleted-before-its-upload-is-never-erased.md),
   [recovery-from-before-the-upgrade-is-told-no-deed](recovery-from-before-the-upgrade-is-told-no-deed.md),
@@ -535,7 +540,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [refused-voter-cannot-stand-in](refused-voter-cannot-stand-in.md), [two-of-three-return-in-vain](two-of-three-return-in-vain.md),
   [wiped-plus-dead-stops](wiped-plus-dead-stops.md).
 
-## There was no time for these (98)
+## There was no time for these (94)
 
 - **Lost data:** [another-kafka-brokers-retention-empties-the-copy](another-kafka-brokers-retention-empties-the-copy.md),
   [backup-prunes-the-last-copy-of-given-up-records](backup-prunes-the-last-copy-of-given-up-records.md),
@@ -548,7 +553,6 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [mirror-drains-its-stage-over-a-hole](mirror-drains-its-stage-over-a-hole.md), [overlapping-backups-leave-none](overlapping-backups-leave-none.md),
   [planned-promotion-expires-what-a-group-has-yet-to-read](planned-promotion-expires-what-a-group-has-yet-to-read.md),
   [position-without-an-epoch-skips-new-records](position-without-an-epoch-skips-new-records.md),
-  [quiet-producer-loses-confirmed-records](quiet-producer-loses-confirmed-records.md),
   [recovered-sources-old-retention-empties-the-standby](recovered-sources-old-retention-empties-the-standby.md),
   [rehearsed-topic-passes-for-whole](rehearsed-topic-passes-for-whole.md),
   [restart-ages-records-after-an-unsteady-clock](restart-ages-records-after-an-unsteady-clock.md),
@@ -571,11 +575,9 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [no-alert-fires-when-every-pod-is-gone](no-alert-fires-when-every-pod-is-gone.md),
   [promotion-vouches-for-what-the-standby-has-lost](promotion-vouches-for-what-the-standby-has-lost.md),
   [renamed-sarama-passes-for-kafkajs](renamed-sarama-passes-for-kafkajs.md), [reopened-topic-passes-for-copied](reopened-topic-passes-for-copied.md),
-  [steady-producers-of-the-brief-are-refused](steady-producers-of-the-brief-are-refused.md),
   [timed-out-commit-of-librdkafka-undoes-a-later-one](timed-out-commit-of-librdkafka-undoes-a-later-one.md),
   [unmet-drill-passes-for-a-forgotten-past](unmet-drill-passes-for-a-forgotten-past.md).
 - **Crashes and hangs:** [another-applications-group-stops-cuts](another-applications-group-stops-cuts.md),
-  [backlog-becomes-a-storm-of-retries](backlog-becomes-a-storm-of-retries.md),
   [backup-never-ends-while-topics-are-deleted](backup-never-ends-while-topics-are-deleted.md),
   [broken-upgrade-spreads-to-a-broker-that-crashes](broken-upgrade-spreads-to-a-broker-that-crashes.md),
   [broker-exits-for-lost-decisions](broker-exits-for-lost-decisions.md),
@@ -590,7 +592,6 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [many-producers-stop-a-standbys-cuts](many-producers-stop-a-standbys-cuts.md), [many-topics-put-off-the-first-cut](many-topics-put-off-the-first-cut.md),
   [moved-coordinator-strands-librdkafka](moved-coordinator-strands-librdkafka.md), [no-controller-unexplained](no-controller-unexplained.md),
   [probe-ends-consumers-of-kafkajs](probe-ends-consumers-of-kafkajs.md), [restarted-broker-is-never-linked](restarted-broker-is-never-linked.md),
-  [resting-follower-keeps-writes-waiting](resting-follower-keeps-writes-waiting.md),
   [restore-cannot-go-on-beside-a-topic-that-it-let-be-made](restore-cannot-go-on-beside-a-topic-that-it-let-be-made.md),
   [restore-ends-a-quiet-idempotent-producer](restore-ends-a-quiet-idempotent-producer.md),
   [restore-of-a-tiered-topic-fills-the-disks](restore-of-a-tiered-topic-fills-the-disks.md),
@@ -601,15 +602,15 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [stuck-io-thread-goes-unnoticed](stuck-io-thread-goes-unnoticed.md), [stuck-thread-cannot-refuse](stuck-thread-cannot-refuse.md),
   [transactional-producer-hangs-behind-proxies](transactional-producer-hangs-behind-proxies.md).
 - **Other broken promises:** [answered-deletion-bars-the-next](answered-deletion-bars-the-next.md), [broken-hook-stops-brokers](broken-hook-stops-brokers.md),
-  [catching-up-buries-live-writes](catching-up-buries-live-writes.md),
   [clocks-that-were-always-behind-refuse-right-timestamps](clocks-that-were-always-behind-refuse-right-timestamps.md),
   [cut-off-broker-fails-new-producers-of-franz-go](cut-off-broker-fails-new-producers-of-franz-go.md),
   [deleted-topic-keeps-its-room-behind-one-small-segment](deleted-topic-keeps-its-room-behind-one-small-segment.md),
   [demoted-leader-returns-beside-a-fenced-follower](demoted-leader-returns-beside-a-fenced-follower.md),
-  [erasure-misses-its-deadline-among-many-logs](erasure-misses-its-deadline-among-many-logs.md), [frozen-rack-loses-leaders](frozen-rack-loses-leaders.md),
+  [erasure-misses-its-deadline-among-many-logs](erasure-misses-its-deadline-among-many-logs.md),
+  [follower-stays-out-while-links-are-full](follower-stays-out-while-links-are-full.md), [frozen-rack-loses-leaders](frozen-rack-loses-leaders.md),
   [innocent-connections-are-closed](innocent-connections-are-closed.md), [kafkajs-reads-across-racks](kafkajs-reads-across-racks.md),
-  [long-tail-is-not-calm](long-tail-is-not-calm.md), [newcomer-waits-behind-a-flood](newcomer-waits-behind-a-flood.md),
-  [quiet-producer-dies-at-a-new-replica](quiet-producer-dies-at-a-new-replica.md),
+  [large-batches-outlast-narrow-links](large-batches-outlast-narrow-links.md), [long-tail-is-not-calm](long-tail-is-not-calm.md),
+  [newcomer-waits-behind-a-flood](newcomer-waits-behind-a-flood.md),
   [refused-first-batch-is-forgotten-in-a-restart](refused-first-batch-is-forgotten-in-a-restart.md),
   [restless-producer-of-kafka-stops-cuts](restless-producer-of-kafka-stops-cuts.md),
   [restore-beside-a-stopped-broker-keeps-one-replica](restore-beside-a-stopped-broker-keeps-one-replica.md),

@@ -296,7 +296,7 @@ fn old_batches_are_forgotten_once_half_of_the_budget_is_used() {
     for (producers, are_kept) in [(50, true), (100, false)] {
         let mut rig = rig(1, keep_all());
         write(&mut rig, P, 0..producers, 6);
-        rig.pass(std::time::Duration::from_secs(5));
+        rig.wait(5);
         assert_eq!(is_remembered(&rig, P, 0, 4), are_kept);
         assert!(is_remembered(&rig, P, 0, 5));
     }
