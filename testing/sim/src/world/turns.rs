@@ -333,6 +333,10 @@ impl Host for DataThread<'_> {
         self.process().data_thread.asleep_until = self.world.now + spent;
     }
 
+    fn backlog(&mut self, link: shoal_node::LinkId) -> Option<usize> {
+        self.world.backlog(self.broker, super::Socket::numbered(link.0))
+    }
+
     fn parse(&mut self, job: ParseJob) {
         self.world.begin_parsing(self.broker, job);
     }
