@@ -3,7 +3,7 @@
 Each has a file that tells how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. A bug's kind is (A) lost data, (B) a wrong answer,
 (C) a crash or hang, (D) a security hole, or (E) another broken promise. What is left of each is under [Known issues](../../docs/known-issues.md).
 
-## Fixed (817)
+## Fixed (823)
 
 - **Lost data:** [a-seed-outvotes-a-survivor](a-seed-outvotes-a-survivor.md), [abandoned-request](abandoned-request.md),
   [another-kafka-brokers-retention-empties-the-copy](another-kafka-brokers-retention-empties-the-copy.md),
@@ -107,9 +107,10 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [promote-leaves-out-a-partition-that-is-added-meanwhile](promote-leaves-out-a-partition-that-is-added-meanwhile.md),
   [promote-misses-a-slow-writer](promote-misses-a-slow-writer.md), [promotion-drops-changes-made-meanwhile](promotion-drops-changes-made-meanwhile.md),
   [promotion-expires-the-input-that-was-held](promotion-expires-the-input-that-was-held.md),
-  [promotion-trims-a-held-tiered-input](promotion-trims-a-held-tiered-input.md), [raise-leaves-compaction-unlimited](raise-leaves-compaction-unlimited.md),
-  [read-error-while-setting-aside](read-error-while-setting-aside.md), [read-errors-for-a-moment](read-errors-for-a-moment.md),
-  [read-seek-is-lost-in-a-promotion](read-seek-is-lost-in-a-promotion.md),
+  [promotion-trims-a-held-tiered-input](promotion-trims-a-held-tiered-input.md),
+  [quiet-producer-loses-confirmed-records](quiet-producer-loses-confirmed-records.md),
+  [raise-leaves-compaction-unlimited](raise-leaves-compaction-unlimited.md), [read-error-while-setting-aside](read-error-while-setting-aside.md),
+  [read-errors-for-a-moment](read-errors-for-a-moment.md), [read-seek-is-lost-in-a-promotion](read-seek-is-lost-in-a-promotion.md),
   [rebuilt-copy-compacts-a-committed-record-away](rebuilt-copy-compacts-a-committed-record-away.md),
   [recent-rollback-is-unseen-beside-whole-metadata](recent-rollback-is-unseen-beside-whole-metadata.md),
   [recovered-sources-old-retention-empties-the-standby](recovered-sources-old-retention-empties-the-standby.md), [recreated-topic](recreated-topic.md),
@@ -365,8 +366,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [refused-metadata-ends-a-transactional-kafkajs](refused-metadata-ends-a-transactional-kafkajs.md),
   [reopened-transaction-stops-every-reader](reopened-transaction-stops-every-reader.md), [reset-handshake](reset-handshake.md),
   [restart-fails-the-transaction-after-an-abort](restart-fails-the-transaction-after-an-abort.md),
-  [restarted-broker-is-never-linked](restarted-broker-is-never-linked.md), [retention-starves-compaction](retention-starves-compaction.md),
-  [retry-after-an-earlier-abort-is-refused](retry-after-an-earlier-abort-is-refused.md),
+  [restarted-broker-is-never-linked](restarted-broker-is-never-linked.md), [resting-follower-keeps-writes-waiting](resting-follower-keeps-writes-waiting.md),
+  [retention-starves-compaction](retention-starves-compaction.md), [retry-after-an-earlier-abort-is-refused](retry-after-an-earlier-abort-is-refused.md),
   [returning-leader-refuses-every-batch](returning-leader-refuses-every-batch.md), [routers-address](routers-address.md),
   [seek-of-last-records-fails-beside-retention](seek-of-last-records-fails-beside-retention.md),
   [short-key-lets-a-stranger-end-the-broker](short-key-lets-a-stranger-end-the-broker.md),
@@ -558,14 +559,15 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [refused-voter-cannot-stand-in](refused-voter-cannot-stand-in.md), [two-of-three-return-in-vain](two-of-three-return-in-vain.md),
   [wiped-plus-dead-stops](wiped-plus-dead-stops.md).
 
-## There was no time for these (78)
+## There was no time for these (76)
 
 - **Lost data:** [backup-prunes-the-last-copy-of-given-up-records](backup-prunes-the-last-copy-of-given-up-records.md),
-  [claim-accepts-a-garbled-copy](claim-accepts-a-garbled-copy.md), [clone-with-its-memory-is-the-original](clone-with-its-memory-is-the-original.md),
+  [claim-accepts-a-garbled-copy](claim-accepts-a-garbled-copy.md),
+  [clean-restarts-give-up-jobs-of-several-leaders](clean-restarts-give-up-jobs-of-several-leaders.md),
+  [clone-with-its-memory-is-the-original](clone-with-its-memory-is-the-original.md),
   [given-up-change-undoes-a-later-one](given-up-change-undoes-a-later-one.md),
   [join-through-a-balancer-forks-the-cluster](join-through-a-balancer-forks-the-cluster.md),
   [position-without-an-epoch-skips-new-records](position-without-an-epoch-skips-new-records.md),
-  [quiet-producer-loses-confirmed-records](quiet-producer-loses-confirmed-records.md),
   [restart-ages-records-after-an-unsteady-clock](restart-ages-records-after-an-unsteady-clock.md),
   [reverted-machine-stays-trusted](reverted-machine-stays-trusted.md), [rollback-unseen](rollback-unseen.md),
   [stock-client-repeats-a-deletion-unnoticed](stock-client-repeats-a-deletion-unnoticed.md),
@@ -583,7 +585,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [librdkafka-lists-some-groups-without-an-error](librdkafka-lists-some-groups-without-an-error.md),
   [losses-read-calls-sound-records-damaged](losses-read-calls-sound-records-damaged.md), [new-epoch-stores-twice](new-epoch-stores-twice.md),
   [no-alert-fires-when-every-pod-is-gone](no-alert-fires-when-every-pod-is-gone.md), [renamed-sarama-passes-for-kafkajs](renamed-sarama-passes-for-kafkajs.md),
-  [steady-producers-of-the-brief-are-refused](steady-producers-of-the-brief-are-refused.md),
+  [reset-at-a-late-coordinator-is-cut-back](reset-at-a-late-coordinator-is-cut-back.md),
   [timed-out-commit-of-librdkafka-undoes-a-later-one](timed-out-commit-of-librdkafka-undoes-a-later-one.md),
   [unmet-drill-passes-for-a-forgotten-past](unmet-drill-passes-for-a-forgotten-past.md).
 - **Crashes and hangs:** [another-applications-group-stops-cuts](another-applications-group-stops-cuts.md),
@@ -598,7 +600,6 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [kafkajs-with-repeated-records-stands-still](kafkajs-with-repeated-records-stands-still.md), [leader-must-compact-first](leader-must-compact-first.md),
   [many-producers-stop-a-standbys-cuts](many-producers-stop-a-standbys-cuts.md), [many-topics-put-off-the-first-cut](many-topics-put-off-the-first-cut.md),
   [moved-coordinator-strands-librdkafka](moved-coordinator-strands-librdkafka.md), [probe-ends-consumers-of-kafkajs](probe-ends-consumers-of-kafkajs.md),
-  [resting-follower-keeps-writes-waiting](resting-follower-keeps-writes-waiting.md),
   [restore-cannot-go-on-beside-a-topic-that-it-let-be-made](restore-cannot-go-on-beside-a-topic-that-it-let-be-made.md),
   [restore-ends-a-quiet-idempotent-producer](restore-ends-a-quiet-idempotent-producer.md),
   [restore-of-a-tiered-topic-fills-the-disks](restore-of-a-tiered-topic-fills-the-disks.md),
@@ -615,7 +616,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [erasure-misses-its-deadline-among-many-logs](erasure-misses-its-deadline-among-many-logs.md),
   [follower-stays-out-while-links-are-full](follower-stays-out-while-links-are-full.md), [frozen-rack-loses-leaders](frozen-rack-loses-leaders.md),
   [innocent-connections-are-closed](innocent-connections-are-closed.md), [kafkajs-reads-across-racks](kafkajs-reads-across-racks.md),
-  [newcomer-waits-behind-a-flood](newcomer-waits-behind-a-flood.md), [quiet-producer-dies-at-a-new-replica](quiet-producer-dies-at-a-new-replica.md),
+  [large-batches-outlast-narrow-links](large-batches-outlast-narrow-links.md), [newcomer-waits-behind-a-flood](newcomer-waits-behind-a-flood.md),
   [refused-first-batch-is-forgotten-in-a-restart](refused-first-batch-is-forgotten-in-a-restart.md),
   [restless-producer-of-kafka-stops-cuts](restless-producer-of-kafka-stops-cuts.md),
   [restore-beside-a-stopped-broker-keeps-one-replica](restore-beside-a-stopped-broker-keeps-one-replica.md),
