@@ -5,10 +5,10 @@
 
 use std::time::Duration;
 
-use shoal_base::{Moment, Now, earliest};
+use shoal_base::{Moment, Now, earliest, mark};
 
 use crate::clients::{Clients, Threads, Transport};
-use crate::{ConnectionId, DataOutput, DataOutputs, DataPlane, FromData, ParseJob, ToClient};
+use crate::{ConnectionId, DataOutput, DataOutputs, DataPlane, FromData, LinkId, ParseJob, ToClient};
 
 /// The sockets, threads and clock under a data thread.
 pub trait Host: Sized {
@@ -23,6 +23,8 @@ pub trait Host: Sized {
     fn parse(&mut self, job: ParseJob);
     /// Hands the data plane the inputs that have come during the visits, and should not wait for another turn.
     fn take_late_inputs(&mut self, _: Now) {}
+    /// What has been written to the link, and TCP has yet to send. `None` if the peer's kernel has acknowledged it all.
+    fn backlog(&mut self, link: LinkId) -> Option<usize>;
     /// Called just before the poll.
     fn start_timing(&mut self) {}
     /// The thread's time since [`Self::start_timing`].
@@ -59,7 +61,15 @@ pub fn serve<H: Host>(host: &mut H, now: Now, outputs: &mut DataOutputs) -> Resu
     // Work for the disk and for followers comes before answers to clients, since more waits on it.
     for mut output in outputs.work.drain(..) {
         if let DataOutput::Control(FromData::HealthCheck(_, load)) = &mut output {
-            host.parts().clients.scheduler.report(load);
+            let Parts { plane, clients, .. } = host.parts();
+            clients.scheduler.report(load);
+            // Its answers to its peers wait behind its own batches, as they would at any other leader of these partitions.
+            if plane.replicas().switchboard().deliveries().is_main_sender()
+                & clients.scheduler.followers().take_held()
+            {
+                mark!("node: a leader's own load fills its link");
+                load.kept_busy = Some(Duration::from_secs(1));
+            }
         }
         host.carry_out(output)?;
     }
@@ -75,6 +85,10 @@ pub fn serve<H: Host>(host: &mut H, now: Now, outputs: &mut DataOutputs) -> Resu
 }
 
 fn poll(host: &mut impl Host, now: Now, outputs: &mut DataOutputs) {
+    for (peer, link) in host.parts().plane.replicas().switchboard().due_for_a_look(now.at) {
+        let bytes = host.backlog(link);
+        host.parts().plane.replicas().switchboard().deliveries().note_backlog(peer, bytes);
+    }
     host.start_timing();
     let Parts { plane, clients, .. } = host.parts();
     plane.set_shedding(clients.scheduler.is_shedding());
@@ -87,6 +101,7 @@ fn poll(host: &mut impl Host, now: Now, outputs: &mut DataOutputs) {
     }
     let Parts { plane, clients, .. } = host.parts();
     clients.scheduler.set_pressure(plane.pressure());
+    plane.tell_balances(now.at, clients.scheduler.followers());
     plane.send_orders();
 }
 

@@ -158,6 +158,10 @@ impl Partitions {
         self.handle.deciders.syncs.clone()
     }
 
+    pub fn switchboard(&self) -> &Switchboard {
+        &self.switchboard
+    }
+
     pub fn wal(&self) -> &SharedWal {
         &self.handle.deciders.syncs.wal
     }

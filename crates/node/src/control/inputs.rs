@@ -54,7 +54,11 @@ impl ControlPlane {
                     return self.outputs.push(ControlOutput::Exit(Err(reason)));
                 }
                 self.membership.handle_sign_of_life(from);
-                self.handle_letter(now, from, cluster, body);
+                if !(self.is_ours(cluster) && self.can_wait(&body)) {
+                    self.handle_letter(now, from, cluster, body);
+                } else if let Some((from, body)) = self.backlog.offer((from, body)) {
+                    self.handle_letter(now, from, cluster, body);
+                }
             }
             ControlInput::Knocked(address, knock) => {
                 if knock == Knock::Refused {
@@ -119,7 +123,19 @@ impl ControlPlane {
                     self.outputs.push(ControlOutput::Exit(Err(reason)));
                 }
             }
-            ControlInput::Terminate => self.lifecycle.terminate(now.at),
+            ControlInput::Terminate => self.lifecycle.terminate(now.at, self.round_trip),
+        }
+    }
+
+    /// No election, fence, registration or write depends on these, and their senders repeat them.
+    fn can_wait(&self, letter: &Letter) -> bool {
+        match letter {
+            Letter::Request(request) | Letter::Detour(_, request) => {
+                matches!(request, Request::ReadIndex(_) | Request::UrgentReadIndex(_))
+                    || request.is_routine(self.image())
+            }
+            Letter::Usage(_) => true,
+            _ => false,
         }
     }
 
@@ -204,14 +220,15 @@ impl ControlPlane {
         }
     }
 
-    pub(super) fn take_request(&mut self, now: Now, from: Sender, via: Sender, request: Request) {
+    pub(super) fn take_request(&mut self, now: Now, from: Sender, via: Sender, mut request: Request) {
         if self.awaits_raise() && self.quorum.leading().is_some() {
             self.stirred = true;
             return self.versions.self_raise.handle_request(from.id, &request);
         }
         if let (Request::ReportHealth(report), Some(active_controller)) =
-            (&request, &mut self.active_controller)
+            (&mut request, &mut self.active_controller)
         {
+            report.peers.excuse(self.membership.round_trip(), self.me.id);
             return active_controller.controller.handle_health(
                 now,
                 self.quorum.image(),

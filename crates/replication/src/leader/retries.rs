@@ -7,7 +7,7 @@
 //! |---|---|---|---|
 //! | An older epoch | | | `StaleEpoch` |
 //! | The next, or a newer epoch's first | | | New |
-//! | Further ahead | | | `OutOfOrder`, or new as a [`SequenceHint::First`] |
+//! | Further ahead, or midway for a producer that the log does not know | | | `OutOfOrder`, or new as a [`SequenceHint::First`] |
 //! | Perhaps used, by an evicted producer | | | `Unknowable`, or new as a [`SequenceHint::Replacement`], [`SequenceHint::NewEpoch`] or [`SequenceHint::Redone`] |
 //! | Used | Has no batch here yet | | `Reused`, or new as a [`SequenceHint::Redone`] |
 //! | Used, but not by one batch since the last marker | Open | | `Reused` |
@@ -40,7 +40,7 @@ use super::Leader;
 use super::writes::Doubted;
 use crate::context::Context;
 use crate::message::{FromLeader, Message, Session};
-use crate::notice::{Notice, Refusal, SequenceHint, Waiter};
+use crate::notice::{Notice, Refusal, SequenceHint, Writer};
 
 /// What all comparisons of a broker may go through in a second, since writers wait meanwhile.
 const COMPARED_BYTES_A_SECOND: usize = 16 << 20;
@@ -60,7 +60,7 @@ impl Leader {
         cx: &mut Context,
         batch: NewBatch,
         shown: SequenceHint,
-        waiter: Waiter,
+        writer: Writer,
     ) -> Result<(), Refusal> {
         let mut check = self.decide(cx, &batch, shown)?;
         if check == Some(SequenceCheck::Next)
@@ -75,9 +75,9 @@ impl Leader {
             cx.may_take(self.id, batch.len())?;
         }
         if let Some(check) = check {
-            return self.take(cx, batch, check, waiter);
+            return self.take(cx, batch, check, writer);
         }
-        self.writes.doubted.push(Doubted { batch, shown, waiter, since: cx.now.at });
+        self.writes.doubted.push(Doubted { batch, shown, writer, since: cx.now.at });
         self.watch(cx);
         Ok(())
     }
@@ -95,6 +95,14 @@ impl Leader {
             SequenceHint::Replacement => log.check_replacement(header),
             _ => log.check_batch(header),
         };
+        // An earlier batch of a forgotten producer may have been refused just now, and librdkafka would take this one's success for that one's too.
+        // The order of transactional batches is kept by what their connections owe.
+        let begins_midway = |it: Sequence| it.first != 0 && !log.knows_producer(it.producer);
+        let is_in_doubt = check == Next
+            && shown != SequenceHint::Replacement
+            && !header.is_transactional()
+            && header.sequence().is_some_and(begins_midway);
+        let check = if is_in_doubt { OutOfOrder } else { check };
         let Some(sequence) = header.sequence().filter(|_| check != Next) else { return Ok(Some(check)) };
         let began = log.transactions().open().get(&sequence.producer).map(|open| open.first);
         let is_used = header.is_transactional() && log.has_used(sequence);
@@ -148,10 +156,10 @@ impl Leader {
 
     /// A read of this log has ended.
     pub fn reexamine(&mut self, cx: &mut Context) {
-        for Doubted { batch, shown, waiter, since } in mem::take(&mut self.writes.doubted) {
+        for Doubted { batch, shown, writer, since } in mem::take(&mut self.writes.doubted) {
             let before = self.writes.doubted.len();
-            if let Err(refusal) = self.append(cx, batch, shown, waiter) {
-                cx.notices.push_back(Notice::Written(waiter, Err(refusal)));
+            if let Err(refusal) = self.append(cx, batch, shown, writer) {
+                cx.notices.push_back(Notice::Written(writer.waiter, Err(refusal)));
             }
             self.writes.doubted[before..].iter_mut().for_each(|again| again.since = since);
         }

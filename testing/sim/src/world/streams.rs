@@ -118,6 +118,12 @@ impl World {
         }
     }
 
+    /// What TCP has yet to send. `None` if all has arrived.
+    pub(super) fn backlog(&mut self, host: BrokerId, socket: Socket) -> Option<usize> {
+        self.streams.end(socket.other())?.coming.front()?;
+        Some(self.machine(host).uplink.backlog(self.now, socket))
+    }
+
     /// What was written before still arrives.
     pub fn close(&mut self, socket: Socket) {
         if self.streams.end(socket).is_some_and(|end| end.owner.is_open()) {
@@ -174,6 +180,8 @@ impl World {
         let lost = self.dice.chance(self.network.weather.loss + loss);
         let arrival = self.now + delay + self.travel_time() + FIRST_RETRANSMISSION * u32::from(lost);
         let Some(far) = self.streams.end(from.other()) else { return };
+        let distance = host.filter(|_| far.host.is_some()).map(|it| self.network.distances[it.0 as usize]);
+        let arrival = arrival + distance.unwrap_or_default();
         far.coming.push_back((arrival, segment));
         if far.coming.len() == 1 {
             self.await_segment(from.other(), host, arrival);

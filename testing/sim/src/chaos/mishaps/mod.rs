@@ -57,9 +57,11 @@ pub const MISHAPS: &[Mishap] = mishaps![
     2 "cut, any split" split,
     1 "cut, a leader from its followers" strand_leader,
     3 "cut by direction, protocol or size" firewall,
+    2 "congested links" congest,
     1 "connections reset" reset_connections,
     3 "loss, delay and duplication" bad_weather,
     1 "slow link" slow_link,
+    1 "slow network" slow_network,
     2 "metadata delayed" delay_metadata,
     1 "clock rate" skew_clock,
     3 "wall clock jump" jump_clock,
@@ -114,8 +116,10 @@ pub const LINGERING: &[Mishap] = mishaps![
     2 "every journal crawls, for long" delay_every_wal,
     3 "metadata withheld, for long" withhold_metadata,
     9 "metadata withheld from a leader that is not the controller, for long" withhold_from_a_leader,
+    4 "congested links, for long" congest,
     3 "stutter, for long" stutter,
     2 "slow link, for long" slow_link,
+    8 "slow network, for long" slow_network,
     6 "cut by direction, protocol or size, for long" firewall,
 ];
 
