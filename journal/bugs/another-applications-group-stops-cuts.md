@@ -1,19 +1,15 @@
 # another-applications-group-stops-cuts
 
-**Status:** open, no time. **Kind:** C.
-
-**Feature:** mirroring. **Title:** One odd group stops all cuts.
-
-**What is left:** No cut comes if the source has a group of KIP-848 on a topic that the mirror may not describe, or one with an empty or very long id.
-
-**Met:** in one fault.
-
-**Test:** `another-applications-group-stops-cuts`, `nameless-group-of-kafka-stops-cuts`, `long-named-group-of-kafka-stops-cuts`.
+**Status:** fixed. **Kind:** C.
 
 **Found by:** an independent check of 0.5.0.
 
-**How it showed.** The check named none of them, and the status ended with 0. It breaks Q33, N80, N84.
+**How it showed.** No cut comes if the source has a group of KIP-848 on a topic that the mirror may not describe, or one with an empty or very long id. The check named none of them, and the status ended with 0. It broke Q33, N80, N84.
 
-**The cause,** by reading. `describe_groups`, `Cluster::groups` and `commit_under` fail as a whole.
+**The cause.** Each cut described every group, and wrote all commits, and either failed as a whole.
 
-**A fix to try.** Leave an unfit group out, and name it.
+**The fix.** A cut reads only commits. Where members matter, a group that is not described counts by its state and its commits. A group whose id is too long is left out, metadata that is too long is dropped from its commit, and the check names both. `mirror status` now fails if a mirror that has taken cuts has had none for 30 s.
+
+**The tests.** `a_group_that_the_target_would_refuse_is_named_and_holds_up_no_other`, and the cases of this name, `nameless-group-of-kafka-stops-cuts` and `long-named-group-of-kafka-stops-cuts`.
+
+**The cost.** None. Reading the groups takes fewer requests.

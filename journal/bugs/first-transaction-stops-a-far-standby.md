@@ -1,19 +1,17 @@
 # first-transaction-stops-a-far-standby
 
-**Status:** open, no time. **Kind:** B.
-
-**Feature:** mirroring. **Title:** A far standby takes a round trip for each thing.
-
-**What is left:** With a standby 40 ms from its mirror, a first wide transaction stops all copying for minutes. With thousands of groups, a moved group starves, and `verify` calls a sound copy different. Run the mirror next to the standby.
-
-**Met:** in one fault.
-
-**Test:** `first-transaction-stops-a-far-standby`, `moved-group-starves-between-slow-cuts`, `verify-fails-between-slow-cuts`.
+**Status:** fixed. **Kind:** B.
 
 **Found by:** an independent check of 0.5.0.
 
-**How it showed.** A transaction in 1,000 partitions stopped it for 100 to 140 s. With 3,000 groups a cut took over 10 s. It breaks Q33, M2, M9.
+**How it showed.** With a standby 40 ms from its mirror, a first wide transaction stops all copying for minutes. A transaction in 1,000 partitions stopped it for 100 to 140 s. With 3,000 groups a cut took over 10 s. It broke Q33, M2, M9.
 
-**The cause,** by reading. `make_stage` takes three round trips for each partition, and `commit_under` does 16 groups at once.
+**The cause.** Each partition's first staged write took three round trips, under one lock. Each group's commit took two, with 16 groups at once, and the groups were described and measured on both sides for each cut.
 
-**A fix to try.** Locate a stage once for each topic, cache coordinators, and pipeline commits.
+**The fix.** Stages are made and located once for each write of many partitions. Coordinators are found 500 at once, and commits go in up to 64 pipelines. A cut reads only commits, with eight requests at once. The rest between two cuts is 2 s at most, and no longer 30.
+
+A moved group and `verify` still wait only 10 s for a cut.
+
+**The tests.** The cases of this name, `moved-group-starves-between-slow-cuts` and `verify-fails-between-slow-cuts`.
+
+**The cost.** Up to 64 connections to the standby. A source whose cuts are slow is asked more often.

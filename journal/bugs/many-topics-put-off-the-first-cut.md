@@ -1,19 +1,15 @@
 # many-topics-put-off-the-first-cut
 
-**Status:** open, no time. **Kind:** C.
-
-**Feature:** mirroring. **Title:** Many topics put off the first cut.
-
-**What is left:** With over about 8,000 topics, a standby's first cut takes minutes.
-
-**Met:** in one fault.
-
-**Test:** `many-topics-put-off-the-first-cut`.
+**Status:** fixed. **Kind:** C.
 
 **Found by:** an independent check of 0.5.0.
 
-**How it showed.** With 12,000 empty topics none came in 135 s, and there was no warning. It breaks Q33.
+**How it showed.** With over about 8,000 topics, a standby's first cut takes minutes. With 12,000 empty topics none came in 135 s, and there was no warning. It broke Q33.
 
-**The cause,** by reading. `elder_of` compares each copy with all others.
+**The cause.** For each copy without a cut, all other copies were searched for one with a cut.
 
-**A fix to try.** Find the elder once for each source and scope.
+**The fix.** The latest cut of each source and term is found once for each reading of the copies.
+
+**The tests.** The case.
+
+**The cost.** None.

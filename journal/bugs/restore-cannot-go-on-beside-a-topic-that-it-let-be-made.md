@@ -1,20 +1,15 @@
 # restore-cannot-go-on-beside-a-topic-that-it-let-be-made
 
-**Status:** open, no time. **Kind:** C.
-
-**Feature:** mirroring. **Title:** A topic that is made during a restore bars its second run.
-
-**What is left:** A whole restore that was interrupted is refused once any client has made a topic. `--topics '*'` ends it, but without quotas that had yet to come.
-
-**Met:** in one fault.
-
-**Test:** `restore-cannot-go-on-beside-a-topic-that-it-let-be-made`.
+**Status:** fixed. **Kind:** C.
 
 **Found by:** an independent check of 0.5.0, the second.
 
-**How it showed.** The backup has `auto.create.topics.enable=true`. The restore stops at its question, and says to run it again. Meanwhile the producer of a topic that is newer than the backup reaches the cluster, and so makes that topic.
-The second run says "this cluster has topics of its own; use a new one", and no restored topic takes writes.
+**How it showed.** A whole restore that was interrupted is refused once any client has made a topic. The backup has `auto.create.topics.enable=true`. The restore stops at its question, and says to run it again. Meanwhile the producer of a topic that is newer than the backup reaches the cluster, and so makes that topic.
 
-**The cause.** `Store::restore` (`mirror/src/backup/restoring.rs`) sets that setting before it copies the records, and checks on each run that every topic is the backup's.
+**The cause.** `auto.create.topics.enable` was restored before the records, and each run demands that every topic is the backup's.
 
-**A fix to try.** Skip that check once a restore of this backup has begun, and set the setting last.
+**The fix.** It is restored just before the promotion, after the question. To skip the check in a second run was turned down: an interrupted restore of single topics would then let a whole one into a cluster in use. So a kill in the last moment, with a new topic after it, still takes `--topics '*'`.
+
+**The tests.** The case.
+
+**The cost.** None.

@@ -16,7 +16,7 @@ from support.standbys import site
 from support.stock_clients import servers
 
 
-@case(fails="neither ended nor said why")
+@case
 def backup_never_ends_while_topics_are_deleted(cluster):
     """A cluster with 4,000 partitions and 150 groups is backed up into a store 100 ms away, while old topics are deleted, two a second."""
     source, over = site(cluster, 1), threading.Event()
@@ -39,7 +39,7 @@ def backup_never_ends_while_topics_are_deleted(cluster):
     return done.returncode == 124 and "the backup has neither ended nor said why after 120 s"
 
 
-@case(fails="error")
+@case
 def leaderless_partition_stops_every_backup(cluster):
     """A broker dies that has the only copy of a scratch topic, and a backup is made. In the control that has three copies."""
     cluster.grow(3), cluster.create("t"), put_lines(cluster, "t", range(10))
@@ -49,7 +49,7 @@ def leaderless_partition_stops_every_backup(cluster):
     return not list(cluster.folder.glob("backups/backups/*.json")) and said(done)
 
 
-@case(fails="error")
+@case(ci=True)
 def deleted_compacted_topic_fails_a_backup(cluster):
     """A compacted topic is deleted while a backup checks what it keeps of the last one. The control's is not compacted."""
     store, left = S3(source := site(cluster, 1)), ["topic delete c --yes"]

@@ -21,7 +21,7 @@ def restore_t(cluster, store, seconds=40):
     return cluster.cli(f"restore --consumers-restarted --from {store} --topics t", seconds=seconds)
 
 
-@case(fails="the last copy of the record is gone")
+@case
 def backup_prunes_the_last_copy_of_given_up_records(cluster):
     """N78, N4. A compacted topic's record is backed up, damaged, and given up as the runbook says. In the control the topic is not compacted."""
     cluster.grow(1), cluster.create("t", f"--partitions 1 --set cleanup.policy={'compact' if FAULT else 'delete'}")
@@ -40,7 +40,7 @@ def backup_prunes_the_last_copy_of_given_up_records(cluster):
         return f"the last copy of the record is gone, after a backup that ended with {done.returncode}: {said(done)}"
 
 
-@case(fails="fills the disk")
+@case
 def restore_of_a_tiered_topic_fills_the_disks(cluster):
     """N75, M7. A topic has 240 MB in the store, on a disk of 200 MB, and keeps two hours locally. In the control it keeps a second."""
     small_disks(cluster, 1, 200), (objects := cluster.folder / "store").mkdir()
@@ -59,7 +59,7 @@ def restore_of_a_tiered_topic_fills_the_disks(cluster):
         return f"the restore fills the disk and fails, and another topic {other} writes: {headline(cluster)}"
 
 
-@case(fails="had 3 replicas, and is restored with 1")
+@case
 def restore_beside_a_stopped_broker_keeps_one_replica(cluster):
     """N75. The default replication factor is Kafka's 1. A topic of three replicas is restored while one of three brokers restarts."""
     cluster.grow(3), do(cluster, "settings set default.replication.factor=1")
@@ -73,7 +73,7 @@ def restore_beside_a_stopped_broker_keeps_one_replica(cluster):
         return f"the topic had 3 replicas, and is restored with {len(cluster.layout('t')[1])} for good: {headline(cluster)}"
 
 
-@case(fails="has always been meant to have 3 replicas, and is restored with 4")
+@case(ci=True)
 def backup_amid_a_move_raises_the_replication_factor(cluster):
     """N75. A topic's only partition is on its way to a broker that restarts, when the backup is made. In the control it has arrived."""
     cluster.grow(4), place(cluster, "t", [1, 2, 3]), put_lines(cluster, "t", range(100))
@@ -88,7 +88,7 @@ def backup_amid_a_move_raises_the_replication_factor(cluster):
         return f"the topic has always been meant to have 3 replicas, and is restored with {count}"
 
 
-@case(fails="cannot be run again")
+@case(ci=True)
 def restore_cannot_go_on_beside_a_topic_that_it_let_be_made(cluster):
     """M7. The old cluster made topics on first use. The restore stops at its question, and the producer of a topic that is newer
     than the backup reaches the new cluster. The control has no such producer."""
@@ -128,7 +128,7 @@ def restore_ends_a_quiet_idempotent_producer(cluster):
         return f"the producer fails for good, with {fatal[0]}"
 
 
-@case(fails="cannot be restored")
+@case
 def share_group_with_an_old_name_stops_a_restore(cluster):
     """M7. After the backup, a consumer group of t is deleted, and a share group of u takes its name. In the control it takes another."""
     cluster.grow(1), cluster.create("t"), cluster.create("u"), put_lines(cluster, "t", range(10))

@@ -45,7 +45,7 @@ def moved_without(cluster, is_deleted):
     return target
 
 
-@case(fails="the group has read")
+@case(ci=True)
 def deleted_topic_stops_a_group_after_the_move(cluster):
     """The source deletes one of two mirrored topics. After the planned promotion a consumer subscribes to both by a pattern."""
     target, seen = moved_without(cluster, FAULT), []
@@ -58,7 +58,7 @@ def deleted_topic_stops_a_group_after_the_move(cluster):
         os._exit(0)  # The consumer would not close.
 
 
-@case(fails="last cut stays")
+@case
 def deleted_topic_stops_the_next_standbys_clock(cluster):
     """The source deletes one of two mirrored topics. After the planned promotion the new cluster gets a standby of its own."""
     target, standby = moved_without(cluster, FAULT), site(cluster, 3)

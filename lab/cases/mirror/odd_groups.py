@@ -19,7 +19,7 @@ from support.standbys import site
 from support.stock_clients import servers
 
 
-@case(fails="the mirror ends with")
+@case
 def another_applications_group_stops_cuts(cluster):
     """The mirror has the guide's rights for its topic. Another topic's group uses group.protocol=consumer, or classic in the control."""
     source, target = sites_with_logins(cluster, "orders", "other")
@@ -41,13 +41,13 @@ def unless_mirrored_beside(cluster, group, topic):
     return (wrong := unless_copied_once(target, OF_KAFKA, "--topics t")) and f"the check says '{told}', but {wrong}"
 
 
-@case(fails="the mirror ends with")
+@case
 def nameless_group_of_kafka_stops_cuts(cluster):
     """A consumer without a group id has once committed at Kafka, as old clients do, in a topic that is not mirrored."""
     return unless_mirrored_beside(cluster, "" if FAULT else "g", "other")
 
 
-@case(fails="the mirror ends with")
+@case
 def long_named_group_of_kafka_stops_cuts(cluster):
     """A group of Kafka has an id of 600 bytes, which Shoal does not take. The control's has 500."""
     wrong = unless_mirrored_beside(cluster, "g" * (600 if FAULT else 500), "t")

@@ -39,7 +39,7 @@ def far_site(cluster):
     return it
 
 
-@case(fails="no cut has come")
+@case
 def many_producers_stop_a_standbys_cuts(cluster):
     """270 idempotent producers have written to 400 partitions of one broker, and then one transaction does. The control has 200."""
     source, standby = two_sites(cluster)
@@ -64,7 +64,7 @@ def many_producers_stop_a_standbys_cuts(cluster):
         )
 
 
-@case(fails="of another topic took")
+@case
 def first_transaction_stops_a_far_standby(cluster):
     """The standby is 40 ms away. The first transaction after the first copy writes to 1,000 partitions. The control writes plainly."""
     source, standby = site(cluster, 1), far_site(cluster)
@@ -104,7 +104,7 @@ def far_standby_of_busy_groups(cluster):
     return source, standby
 
 
-@case(fails="has got no record")
+@case
 def moved_group_starves_between_slow_cuts(cluster):
     """The standby is 40 ms away, and the source has 3,000 running groups. One more group starts at the standby."""
     (_, standby), cuts = far_standby_of_busy_groups(cluster), set()
@@ -114,7 +114,7 @@ def moved_group_starves_between_slow_cuts(cluster):
         os._exit(0)  # The consumer would not close.
 
 
-@case(fails="of 3 fail")
+@case
 def verify_fails_between_slow_cuts(cluster):
     """The standby is 40 ms away, and the source has 3,000 running groups. A sound copy is verified three times."""
     source, standby = far_standby_of_busy_groups(cluster)
@@ -123,7 +123,7 @@ def verify_fails_between_slow_cuts(cluster):
     return failed and f"{len(failed)} of 3 fail: {said(failed[0])[-110:]}"
 
 
-@case(fails="no cut has come")
+@case
 def many_topics_put_off_the_first_cut(cluster):
     """A source has 12,000 empty topics of one partition. The control has as many partitions in 120 topics."""
     (source, standby), count = two_sites(cluster), 12_000 if FAULT else 120

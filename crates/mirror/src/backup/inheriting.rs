@@ -182,3 +182,36 @@ impl Cluster {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use shoal_base::{LeaderEpoch, NewBatch, ProducerEpoch};
+    use uuid::Uuid;
+
+    use super::*;
+    use crate::ends::{Piece, Sink};
+    use crate::flow::stand_in;
+
+    /// `journal/bugs/backup-prunes-the-last-copy-of-given-up-records.md`
+    #[tokio::test]
+    async fn records_that_were_given_up_fail_a_backup_only_if_the_last_one_has_them() {
+        let folder = tempfile::tempdir().unwrap();
+        let store = Store::open(folder.path().to_str().unwrap()).unwrap();
+        let topic = Topic { partitions: 1, ..Topic::default() };
+        let backup_of = async |name: &str, batch| {
+            let mut manifest = Manifest { name: name.into(), ..Manifest::default() };
+            manifest.catalog.topics.insert("t".into(), topic.clone());
+            manifest.logs.insert("t".into(), vec![Log::default()]);
+            let (backup, key) =
+                (Records::new(store.clone(), manifest), topic.keys("t", Uuid::max()).next().unwrap());
+            let piece = Piece { key, from: 0, batches: Batches::from_iter([batch]), is_thinned: false };
+            backup.write(&[piece]).await.remove(0).unwrap();
+            backup
+        };
+        let whole = backup_of("1-a", stand_in(ProducerEpoch::ALL, false, 0, LeaderEpoch(0))).await;
+        let given_up = backup_of("2-a", NewBatch::empty().place(0, LeaderEpoch(0))).await;
+        let (whole, same) = (whole.manifest().clone(), given_up.manifest().clone());
+        assert!(given_up.check_given_up(&whole).await.unwrap_err().to_string().contains("--full"));
+        given_up.check_given_up(&same).await.unwrap();
+    }
+}
