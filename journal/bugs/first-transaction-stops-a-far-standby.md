@@ -10,8 +10,8 @@
 
 **The fix.** Stages are made and located once for each write of many partitions. Coordinators are found 500 at once, and commits go in up to 64 pipelines. A cut reads only commits, with eight requests at once. The rest between two cuts is 2 s at most, and no longer 30.
 
-A moved group and `verify` still wait only 10 s for a cut.
+`verify` waits for the next cut of a mirror that is alive, for up to 30 s. A moved group's request still waits only 10 s from a cut's beginning.
 
-**The tests.** The cases of this name, `moved-group-starves-between-slow-cuts` and `verify-fails-between-slow-cuts`.
+**The tests.** `a_comparison_waits_for_the_next_cut_of_a_mirror_that_is_alive`, and the cases of this name, `moved-group-starves-between-slow-cuts` and `verify-fails-between-slow-cuts`.
 
 **The cost.** Up to 64 connections to the standby. A source whose cuts are slow is asked more often.

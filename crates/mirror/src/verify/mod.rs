@@ -3,6 +3,7 @@
 
 mod markers;
 mod partition;
+mod patience;
 mod reader;
 #[cfg(test)]
 mod tests;
@@ -19,6 +20,7 @@ use tokio::time::{Instant, sleep};
 
 pub(crate) use self::markers::LostMarkers;
 use self::partition::{Compared, Rules};
+use self::patience::Patience;
 pub(crate) use self::reader::{Reader, Side};
 use crate::cluster::Cluster;
 use crate::commits::Groups;
@@ -81,7 +83,9 @@ impl Mirror {
     /// Tells of the copies that do not come to start and end where their sources do now.
     async fn await_bounds(&self, keys: &[Key]) -> Result<Vec<String>> {
         let (wanted, mut least, mut since) = (self.source.locate_all(keys).await?, i128::MAX, Instant::now());
+        let mut patience = Patience::new()?;
         loop {
+            let is_over = patience.is_over(self).await?;
             let (mut behind, mut lag) = (Vec::new(), 0);
             for ((key, theirs), ours) in keys.iter().zip(&wanted).zip(self.target.locate_all(keys).await?) {
                 let (theirs, ours) = (theirs.bounds, ours.bounds);
@@ -98,7 +102,7 @@ impl Mirror {
             if lag < least {
                 (least, since) = (lag, Instant::now());
             }
-            if behind.is_empty() || since.elapsed() > CATCH_UP_TIMEOUT {
+            if behind.is_empty() || is_over && since.elapsed() > CATCH_UP_TIMEOUT {
                 return Ok(behind);
             }
             sleep(BETWEEN_LOOKS).await;
@@ -131,8 +135,9 @@ impl Mirror {
 
     /// A group may be at work, so a copied commit is right if it lies between the source's of `before` and of now.
     async fn compare_commits(&self, plan: &Plan, before: &Groups) -> Result<(usize, Vec<String>)> {
-        let (released, give_up) = (self.target.copies().await?.released, Instant::now() + CATCH_UP_TIMEOUT);
+        let (released, mut patience) = (self.target.copies().await?.released, Patience::new()?);
         loop {
+            let is_last = patience.is_over(self).await?;
             let (mut ours, mut after) = (self.target.groups().await?, self.source.groups().await?);
             after.retain(|name, _| ours.get(name).is_none_or(|it| !it.is_share_group));
             [&mut ours, &mut after].into_iter().for_each(|it| it.retain(|name, _| !released.contains(name)));
@@ -174,7 +179,7 @@ impl Mirror {
                     format!("in {topic}-{index}, group {name:?} has a commit only here")
                 }));
             }
-            if differences.is_empty() || give_up <= Instant::now() {
+            if differences.is_empty() || is_last {
                 return Ok((count, differences));
             }
             sleep(BETWEEN_LOOKS).await;
