@@ -145,13 +145,15 @@ impl Image {
     }
 
     /// What its replicas may drop from their own disks now.
-    ///
-    /// Records age from their arrival, and a restore brings weeks of them within hours. So it keeps none that are in the store.
     pub fn local_retention_of(&self, topic: &Topic) -> Retention {
-        let state = topic.mirror.as_ref().and_then(|_| self.copies.state(topic.uuid));
-        let is_restoring =
-            state.and_then(|it| self.copies.tenure_of(it)).is_some_and(|it| it.purpose == Purpose::Restore);
-        topic.config.local_part_of(self.retention_of(topic), is_restoring.then_some(LOCAL_MS_OF_A_RESTORE))
+        topic.config.local_part_of(self.retention_of(topic), self.local_age_limit(topic))
+    }
+
+    /// In milliseconds. Records age from their arrival, and a restore brings weeks of them within hours. So it keeps none that
+    /// are in the store.
+    pub fn local_age_limit(&self, topic: &Topic) -> Option<u64> {
+        let state = topic.mirror.as_ref().and_then(|_| self.copies.state(topic.uuid))?;
+        (self.copies.tenure_of(state)?.purpose == Purpose::Restore).then_some(LOCAL_MS_OF_A_RESTORE)
     }
 
     /// The offsets that a replica of this partition has reported as lost.

@@ -36,7 +36,7 @@ impl TopicConfig {
         self.local_part_of(self.retention, None)
     }
 
-    pub(crate) fn local_part_of(&self, total: Retention, most_ms: Option<u64>) -> Retention {
+    pub fn local_part_of(&self, total: Retention, most_ms: Option<u64>) -> Retention {
         let TieringConfig { is_enabled, local_ms, local_bytes, .. } = self.tiering;
         if !is_enabled {
             return total;
