@@ -6,10 +6,9 @@ use imbl::Vector;
 use serde::{Deserialize, Serialize};
 use shoal_base::{Offset, PartitionId, Retention};
 
-use crate::{Event, Image, Purpose, Record, Topic};
+use crate::{Event, Image, Record, Topic};
 
 const LOSSES_KEPT: usize = 100;
-const LOCAL_MS_OF_A_RESTORE: u64 = 1000;
 /// Ends each alarm about lost decisions. The words are the mark, so that every cluster version can store it: never change them.
 const HOLDS_EXPIRY: &str =
     "; nothing expires or is compacted until this is acknowledged, so check retention first";
@@ -146,14 +145,7 @@ impl Image {
 
     /// What its replicas may drop from their own disks now.
     pub fn local_retention_of(&self, topic: &Topic) -> Retention {
-        topic.config.local_part_of(self.retention_of(topic), self.local_age_limit(topic))
-    }
-
-    /// In milliseconds. Records age from their arrival, and a restore brings weeks of them within hours. So it keeps none that
-    /// are in the store.
-    pub fn local_age_limit(&self, topic: &Topic) -> Option<u64> {
-        let state = topic.mirror.as_ref().and_then(|_| self.copies.state(topic.uuid))?;
-        (self.copies.tenure_of(state)?.purpose == Purpose::Restore).then_some(LOCAL_MS_OF_A_RESTORE)
+        topic.config.local_part_of(self.retention_of(topic))
     }
 
     /// The offsets that a replica of this partition has reported as lost.

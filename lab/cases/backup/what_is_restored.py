@@ -40,7 +40,7 @@ def backup_prunes_the_last_copy_of_given_up_records(cluster):
         return f"the last copy of the record is gone, after a backup that ended with {done.returncode}: {said(done)}"
 
 
-@case
+@case(fails="fills the disk")
 def restore_of_a_tiered_topic_fills_the_disks(cluster):
     """N75, M7. A topic has 240 MB in the store, on a disk of 200 MB, and keeps two hours locally. In the control it keeps a second."""
     small_disks(cluster, 1, 200), (objects := cluster.folder / "store").mkdir()

@@ -33,15 +33,15 @@ pub(super) fn local_limit(value: &str) -> Parsed<Option<u64>> {
 impl TopicConfig {
     /// What the replicas keep on their own disks.
     pub fn local_retention(&self) -> Retention {
-        self.local_part_of(self.retention, None)
+        self.local_part_of(self.retention)
     }
 
-    pub fn local_part_of(&self, total: Retention, most_ms: Option<u64>) -> Retention {
+    pub(crate) fn local_part_of(&self, total: Retention) -> Retention {
         let TieringConfig { is_enabled, local_ms, local_bytes, .. } = self.tiering;
         if !is_enabled {
             return total;
         }
-        let local_age = local_ms.into_iter().chain(most_ms).min().map(Duration::from_millis);
+        let local_age = local_ms.map(Duration::from_millis);
         let segment_age = local_age.map(|age| (age / SEGMENTS_IN_A_LIMIT).max(SHORTEST_SEGMENT));
         let segment_bytes = local_bytes.map(|it| (it / u64::from(SEGMENTS_IN_A_LIMIT)).max(SMALLEST_SEGMENT));
         Retention {
