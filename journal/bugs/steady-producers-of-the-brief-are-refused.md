@@ -11,7 +11,8 @@
 **The fix** has four parts.
 
 - The default budget is 1 GiB, where these producers take 435 MB. Producers of one batch get 256 MiB of it, so an application that makes one for each record takes no more memory than it did.
-- Before any producer of a tier is evicted from a log, all of them keep only their last committed batch, the longest silent first. That is 112 bytes in place of 272, and gets no new batch refused. So the default holds six times these producers.
+- Before any producer of a tier is evicted from a log, all of them keep only their last committed batch, the longest silent first. That is 112 bytes in place of 272, and gets no new batch refused. So the default holds up to six times as many steady ones.
+  Newcomers are still evicted before steady producers shrink, or a flood would get the retries of those refused.
 - Each change of leaders left five more batches for every producer, up to 1,392 bytes, and producers that had gone kept theirs for two days. Once half of the budget is used, one log in each sweep forgets the batches that are ten minutes old.
 - The status is Degraded for five minutes after such a refusal.
 

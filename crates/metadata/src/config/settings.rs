@@ -467,7 +467,7 @@ impl Settings {
         ConfigKey {
             name: "producer.state.max.bytes",
             kind: Long,
-            default: "268435456",
+            default: "1073741824",
             doc: "Each broker's memory for recognising retries. Beyond it, short-lived producers are evicted first.",
             set: |settings, value| {
                 between(value, 1024, 2 << 30).map(|bytes| settings.producer_state_bytes = bytes)

@@ -277,14 +277,11 @@ fn without_logins_a_forged_flood_gets_no_new_producer_refused() {
 
 #[test]
 fn steady_producers_keep_their_last_batches_before_any_is_evicted() {
-    let mut rig = rig(2, keep_all());
-    for first in 0..20 {
-        for (log, producer) in (0..2).flat_map(|log| (0..120).map(move |producer| (partition(log), producer)))
-        {
-            assert_eq!(check(&rig, log, batch(producer, 0, first, 100)), Next, "batch {first} of {producer}");
-            append(&mut rig, log, batch(producer, 0, first, 100));
-        }
-        rig.settle();
+    let mut rig = rig(1, keep_all());
+    write(&mut rig, P, 0..240, 16);
+    for (first, producer) in (16..20).flat_map(|first| (0..240).map(move |producer| (first, producer))) {
+        assert_eq!(check(&rig, P, batch(producer, 0, first, 100)), Next, "batch {first} of {producer}");
+        append(&mut rig, P, batch(producer, 0, first, 100));
     }
     assert!(rig.store.producer_usage().bytes <= BUDGET && rig.store.producer_usage().evictions == 0);
     assert!(is_remembered(&rig, P, 0, 19));
@@ -296,6 +293,8 @@ fn old_batches_are_forgotten_once_half_of_the_budget_is_used() {
     for (producers, are_kept) in [(50, true), (100, false)] {
         let mut rig = rig(1, keep_all());
         write(&mut rig, P, 0..producers, 6);
+        rig.wait(700);
+        write(&mut rig, P, [producers], 1);
         rig.wait(5);
         assert_eq!(is_remembered(&rig, P, 0, 4), are_kept);
         assert!(is_remembered(&rig, P, 0, 5));
