@@ -4,7 +4,7 @@
 
 **Feature:** producing. **Title:** Very slow disks refuse a burst, and do not hold it back.
 
-**What is left:** A burst is refused with a retriable error if the disks need over half a second for a write of 8 MB, or if only the followers' disks are slow. Nothing that was acknowledged is lost. Set quotas. `floods::nor_is_one_that_the_disks_need_seconds_for` is expected to fail.
+**What is left:** A burst is refused with a retriable error if the disks need over half a second for a write of 8 MB, and its producers' time-out is short. Nothing that was acknowledged is lost. Set quotas. `floods::nor_is_one_that_the_disks_need_seconds_for` is expected to fail.
 
 **Met:** in overload.
 
@@ -36,6 +36,6 @@ five with it, on a very busy machine. Its verdict does depend on the machine's s
 - The first form of the fix sent a partition back to the slow queue whenever its batches had left memory. The simulator's test passed, and the case got no more than 702 writes through.
 - To hold writers back only while whole frames queue at the leader's disk left 83 of 100 refused at 600 ms. It does not bound what queues at followers.
 
-A bound by the time that answers take would cover slow followers too. It was not built, since writes that wait for a dead follower would fill it sooner, and shut out sound partitions.
+A fourth fix covers slow followers, with [a bound for each](../admission-by-delivery.md): `a_flood_is_held_back_for_disks_that_only_the_followers_have`. What is left is a burst whose producers give up after 5 s.
 
 **The cost.** A disk that needs over 100 ms for 8 MB may take a flood more slowly. During a flood, a write to another partition on the same link may queue behind 8 MiB at the follower, where it was one. We did not measure that.

@@ -16,6 +16,8 @@
 
 **The cause.** The last stretch goes in rounds, on one connection, which TCP gives no more than the other follower's. Only followers in the ISR hold writes back, so it cannot gain.
 
+With 0.5.0's admission and windows the script passes, so it is a cost of those fixes. We kept them, since that overload then had thousands of writes refused.
+
 **What failed.** Rounds that ignore the link's limit while followers lose ground, and a time for joining that allows for the others' queue. Both were kept, and neither is enough.
 
 **A fix to try.** Let a follower that is nearly there hold writes back for a few seconds, as one in the ISR does.

@@ -188,18 +188,21 @@ fn and_beside_more_than_the_link_can_carry() {
     catches_up_beside(40, ms(0));
 }
 
+/// Its link heals at various points of a rest of 15 s.
 #[test]
 fn a_follower_that_rests_is_fed_at_once_when_writes_need_it() {
-    apart_on(usual(8), async |sim| {
-        let (partition, mut producer) = written(sim, "t", &[A, B, C]).await;
-        sim.filter(&[A], &[C], Cut::LargePackets);
-        (producer.least_record_bytes, producer.record_bytes) = (20_000, 20_001);
-        producer.write().await;
-        sim.sleep(secs(30)).await;
-        sim.repair(&[A], &[C]);
-        sim.sleep(secs(1)).await;
-        assert_eq!(replica_state(sim, &partition, C), ReplicaState::Behind);
-        sim.crash(B);
-        sim.within(secs(5), "a write is acknowledged", producer.write()).await;
-    });
+    for lasts in [14, 19, 24].map(secs) {
+        apart_on(usual(8), async move |sim| {
+            let (partition, mut producer) = written(sim, "t", &[A, B, C]).await;
+            sim.filter(&[A], &[C], Cut::LargePackets);
+            (producer.least_record_bytes, producer.record_bytes) = (20_000, 20_001);
+            producer.write().await;
+            sim.sleep(lasts).await;
+            sim.repair(&[A], &[C]);
+            sim.sleep(ms(100)).await;
+            assert_eq!(replica_state(sim, &partition, C), ReplicaState::Behind);
+            sim.crash(B);
+            sim.within(secs(5), "a write is acknowledged", producer.write()).await;
+        });
+    }
 }
