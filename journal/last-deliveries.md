@@ -19,4 +19,14 @@ Such a session's fetch is answered empty after a quarter of the time that it has
 The opposite rule, that a last delivery goes only to a session which holds nothing, was dropped. A member that always holds something would either starve that record, or have to be starved itself until it held nothing.
 Offsets go out in order, so within a partition the last deliveries come first anyway.
 
+Offsets say nothing across leaders, and a client puts their responses into one poll. That still [lost one good job for each other leader](bugs/bad-job-takes-other-leaders-jobs-along.md), measured as 2 of 89.
+So the coordinator grants each member one last delivery at a time, in the save that the record waits for anyway (`shares/src/group/claims.rs`). One for the whole group would also cover members that share a process.
+But each lapsed lock would then hold up every partition for 30 s. [What a member already holds](bugs/last-delivery-follows-another-bad-job.md) is still not looked at.
+
 `Window` gives up only a record whose delivery began as a last one. So a limit that is lowered under a delivery costs one more delivery, and no record.
+
+## A checker that was wrong
+
+`share-group-through-faults` once told of 2 skipped records of 54,040, and kept no logs. It excuses a record if the killed process's last line about it is "got". But one thread's release and another's second delivery wait for the
+same save, so "release 1" can be printed after "got 2". On 0.5.0, with no fault of a broker, 14 kills of 12 members left 6 such records. That fits the failure, and does not prove it.
+The checker now goes by the process's highest delivery, and tells the story of a record that it misses.

@@ -77,7 +77,13 @@ pub enum ToCoordinator {
     },
     /// Each is whole, and replaces those of lower versions.
     Save { tenure: u64, version: u64, progress: Progress },
+    /// The same, while these members hold a last delivery of the partition, or are about to. Since cluster version 13.
+    SaveAndClaim { tenure: u64, version: u64, progress: Progress, claimants: Vec<Claimant> },
 }
+
+/// A checksum of a member's id and its user. If two share one, they only take turns.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Claimant(pub(crate) u32);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ToLeader {
@@ -106,6 +112,12 @@ pub enum ToLeader {
     },
     /// Unasked, while the progress has dead records. Since cluster version 13.
     LettersOwed,
+    /// It is saved, but these hold a last delivery of another partition, and must not be given one here.
+    SavedButDenied {
+        tenure: u64,
+        version: u64,
+        denied: Vec<Claimant>,
+    },
 }
 
 /// The way to another broker.

@@ -47,13 +47,16 @@ def unless_promises_hold(workers, written):
     def skipped():
         events = workers.events()
         # The killed members may have accepted what they had last got, and had no time to say so.
-        last = {it.place: it for it in events if it.process == "Java-0"}
+        # One thread may show a second delivery before another has said that it released the first.
+        last = {it.place: it for it in sorted(events, key=lambda it: it.delivery) if it.process == "Java-0"}
         unjudged = (it for it in last.values() if it.deed == "got")
         untold = {it.place for it in unjudged if (written.get(it.place), it.delivery) != (b"retry", 1)}
         return written.keys() - untold - {it.place for it in events if it.deed == "accept"}
 
     if not until(60, lambda: not skipped()):
-        return f"{len(places := skipped())} of {len(written)} records were skipped, such as {min(places)}"
+        first = min(places := skipped())
+        story = [it for it in workers.events() if it.place == first]
+        return f"{len(places)} of {len(written)} records were skipped, such as {written[first]} at {first}: {story}"
     workers.stop()
     stories = defaultdict(list)
     for it in workers.events():

@@ -73,6 +73,18 @@ def bad_job_takes_its_neighbours_along(cluster):
 
 
 @case
+def bad_job_takes_other_leaders_jobs_along(cluster):
+    """The same with three partitions at three leaders, whose jobs come in one poll. Only the bad one may get a dead letter."""
+    with_queue(cluster, 3, **LETTERS), cluster.create("dlq.t", TAKES_LETTERS)
+    assert cluster.cli("topic grow t --partitions 3").returncode == 0
+    for partition in range(3):
+        order(cluster, ["job" if partition or not FAULT else "poison"] + ["job"] * 29, partition)
+    jobs_done(cluster, "batch")
+    lost = sum(value == b"job" for _, _, value, _ in everything(servers(cluster), "dlq.t").values())
+    return lost and f"{lost} good jobs were given up"
+
+
+@case
 def clean_restarts_give_up_jobs(cluster):
     """A franz-go worker ends cleanly after each 20 of 300 good jobs, and is started again. In the control it does all at once."""
     with_queue(cluster)

@@ -1,5 +1,6 @@
 //! A share group at its coordinator. Its host stores what it writes, and holds its answers until that is committed.
 
+mod claims;
 mod deal;
 mod members;
 mod tenures;
@@ -14,6 +15,7 @@ use shoal_base::{
 };
 use shoal_metadata::{GroupConfig, Image};
 
+use self::claims::Claims;
 #[cfg(test)]
 pub(crate) use self::members::Member;
 use self::members::Members;
@@ -21,7 +23,7 @@ pub use self::members::{Beat, Described, Membership, Profile, Step};
 #[cfg(test)]
 pub(crate) use self::tenures::Saved;
 use self::tenures::Tenures;
-use crate::{Progress, ToCoordinator, ToLeader};
+use crate::{Claimant, Progress, ToCoordinator, ToLeader};
 
 const REMIND_EVERY: Duration = Duration::from_secs(2);
 
@@ -73,6 +75,7 @@ pub enum Refusal {
 pub struct Group {
     members: Members,
     tenures: Tenures,
+    claims: Claims,
     /// While dead letters are owed: when their leaders are next told so.
     reminds_at: Option<Moment>,
 }
@@ -156,10 +159,33 @@ impl Group {
                 is_wanted.then(|| self.tenures.open(host, id, serial, epoch, start))?
             }
             ToCoordinator::Save { tenure, version, progress } => {
-                let answer = self.tenures.save(host, id, tenure, version, progress);
-                self.plan_reminders(host);
-                Some(answer)
+                Some(self.save(host, id, (tenure, version), progress, Vec::new()))
             }
+            ToCoordinator::SaveAndClaim { tenure, version, progress, claimants } => {
+                Some(self.save(host, id, (tenure, version), progress, claimants))
+            }
+        }
+    }
+
+    fn save(
+        &mut self,
+        host: &mut Host,
+        id: PartitionId,
+        (tenure, version): (u64, u64),
+        progress: Progress,
+        mut claimants: Vec<Claimant>,
+    ) -> ToLeader {
+        let Some(latest) = self.tenures.save(host, id, tenure, version, progress) else {
+            return ToLeader::Fenced { tenure };
+        };
+        self.plan_reminders(host);
+        if version == latest {
+            self.claims.replace(host.now, id, &claimants, host.now + host.config.lock);
+        }
+        claimants.retain(|&it| !self.claims.is_granted(id, it));
+        match claimants.is_empty() {
+            true => ToLeader::Saved { tenure, version },
+            false => ToLeader::SavedButDenied { tenure, version, denied: claimants },
         }
     }
 

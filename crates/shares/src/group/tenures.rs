@@ -119,7 +119,8 @@ impl Tenures {
         Some(ToLeader::Opened { serial, tenure: tenure.id, progress })
     }
 
-    /// It is never refused for want of room, since a leader bounds what is unsettled.
+    /// It is never refused for want of room, since a leader bounds what is unsettled. Returns the latest version, unless
+    /// the tenure has ended.
     pub fn save(
         &mut self,
         host: &mut Host,
@@ -127,12 +128,10 @@ impl Tenures {
         tenure: u64,
         version: u64,
         progress: Progress,
-    ) -> ToLeader {
-        let Some(Saved { tenure: Some(current), progress: before, epoch, first_partitions }) =
-            self.saved.get_mut(&id).filter(|it| it.tenure.is_some_and(|it| it.id == tenure))
-        else {
-            return ToLeader::Fenced { tenure };
-        };
+    ) -> Option<u64> {
+        let Saved { tenure: current, progress: before, epoch, first_partitions } = self.saved.get_mut(&id)?;
+        let current = current.as_mut().filter(|it| it.id == tenure)?;
+        let latest = current.version.max(version);
         if current.version < version {
             current.version = version;
             if (progress.end, &progress.unsettled) != (before.end, &before.unsettled) {
@@ -145,7 +144,7 @@ impl Tenures {
                 self.write(host, id, saved);
             }
         }
-        ToLeader::Saved { tenure, version }
+        Some(latest)
     }
 
     pub fn reset(&mut self, host: &mut Host, starts: BTreeMap<PartitionId, Offset>) -> Result<(), Refusal> {

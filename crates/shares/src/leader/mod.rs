@@ -213,7 +213,8 @@ impl Dispatcher {
                 return;
             }
             tenure.awaited.pop_front();
-            self.conclude(now.at, replicas.image(), awaited, passage.err());
+            let is_denied = awaited.claimant.is_some_and(|it| tenure.denied.contains(&it));
+            self.conclude(now.at, replicas.image(), awaited, passage.err(), is_denied);
         }
     }
 
@@ -245,7 +246,7 @@ impl Dispatcher {
     fn drop_queue(&mut self, now: Moment, image: &Image, key: &QueueKey, error: ErrorCode) {
         let Some(mut queue) = self.remove_queue(key) else { return };
         for awaited in queue.tenure().map(|it| std::mem::take(&mut it.awaited)).unwrap_or_default() {
-            self.conclude(now, image, awaited, Some(error));
+            self.conclude(now, image, awaited, Some(error), false);
         }
         for id in queue.hungry {
             self.refuse_fetch(now, image, id, key.0, error);

@@ -135,9 +135,12 @@ impl Dispatcher {
         }
     }
 
-    /// Since when.
+    /// Since when, here or by the coordinator's word at another leader.
     fn holds_last_delivery(&mut self, id: SessionId) -> Option<Moment> {
         let session = self.sessions.get(id)?;
+        if std::mem::take(&mut session.must_rest) {
+            return session.denied_since;
+        }
         let ((partition, offset), since) = session.last_delivery?;
         let tenure = self.queues.get_mut(&(partition, session.group.clone())).and_then(Queue::tenure);
         session.last_delivery.take_if(|_| tenure.is_none_or(|it| !it.window.is_held_by(offset, id)));
@@ -161,7 +164,13 @@ impl Dispatcher {
             mark!("shares: an acknowledgement comes without a lock");
             return Err(ErrorCode::InvalidRecordState);
         }
-        tenure.awaited.push_back(Awaited { version: tenure.window.version(), request, named, arrival: None });
+        tenure.awaited.push_back(Awaited {
+            version: tenure.window.version(),
+            request,
+            named,
+            arrival: None,
+            claimant: None,
+        });
         pending.awaited += 1;
         (queue.supply, queue.used_at) = (Supply::Perhaps, now.at);
         self.stirred.insert(key);
@@ -199,6 +208,7 @@ impl Dispatcher {
         let pending = self.requests.get_mut(&id).expect("only unanswered requests are hungry");
         let (fetch, wanted) = pending.hunger.take().expect("it is hungry");
         let (config, mut budget) = (replicas.image().shared_group_config(&pending.group), Budget::of(fetch));
+        let claimant = self.sessions.get(pending.session).expect("its fetches end with it").claimant;
         let mut has_failed = false;
         for &(named, partition) in &wanted {
             if budget.is_spent() {
@@ -213,6 +223,7 @@ impl Dispatcher {
             let mut taking = Taking {
                 id: partition,
                 session: pending.session,
+                claimant,
                 reader: Reader::Client(pending.connection.0),
                 config: &config,
                 most_locks: config.most_locks.min(tenure.window.unsettled() + spare as u64),
@@ -226,8 +237,9 @@ impl Dispatcher {
             if !delivery.locked.is_empty() {
                 // So that the barrier does not begin only after the save.
                 _ = replicas.pass_barrier(now, partition, pending.arrival, Claim::Presence);
+                let claimant = budget.last_delivery.and(Some(claimant));
                 let (version, arrival) = (tenure.window.version(), Some(pending.arrival));
-                tenure.awaited.push_back(Awaited { version, request: id, named, arrival });
+                tenure.awaited.push_back(Awaited { version, request: id, named, arrival, claimant });
                 pending.awaited += 1;
                 pending.promises.insert(named, (serial, false));
                 let part = pending.parts.entry(named).or_default();
@@ -299,11 +311,17 @@ impl Dispatcher {
         image: &Image,
         awaited: Awaited,
         error: Option<ErrorCode>,
+        is_denied: bool,
     ) {
         let Some(pending) = self.requests.get_mut(&awaited.request) else { return };
+        if let Some(session) = self.sessions.get(pending.session).filter(|_| awaited.arrival.is_some()) {
+            mark!("shares: a last delivery waits for its member's other one", if is_denied);
+            session.denied_since = session.denied_since.or(Some(now)).filter(|_| is_denied);
+            session.must_rest = is_denied;
+        }
         let part = pending.parts.get_mut(&awaited.named).expect("it is a part that waits");
         match pending.promises.get_mut(&awaited.named).filter(|_| awaited.arrival.is_some()) {
-            Some((_, may_leave)) => (*may_leave, part.error) = (error.is_none(), error),
+            Some((_, may_leave)) => (*may_leave, part.error) = (error.is_none() && !is_denied, error),
             None => part.acknowledge_error = error,
         }
         pending.awaited -= 1;

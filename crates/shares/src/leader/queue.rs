@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use shoal_base::{
-    Account, BrokerId, LeaderEpoch, Moment, Now, PartitionId, Threshold, earliest, mark, threshold,
+    Account, BrokerId, LeaderEpoch, Moment, Now, PartitionId, Threshold, Version, earliest, mark, threshold,
 };
 use shoal_coordinator::home_of;
 use shoal_metadata::{GroupConfig, Topic};
@@ -17,7 +17,7 @@ use super::opening::{Opening, find_start, fit_to_log};
 use super::taking::Supply;
 use super::window::Window;
 use super::{Named, RequestId};
-use crate::{Message, Post, ToCoordinator, ToLeader};
+use crate::{Claimant, Message, Post, ToCoordinator, ToLeader};
 
 /// It doubles with each question in a row that goes unanswered, three times at most.
 const ASK_AGAIN: Duration = Duration::from_millis(100);
@@ -72,6 +72,8 @@ pub struct Tenure {
     /// Versions of the window.
     sent: u64,
     pub saved: u64,
+    /// As the coordinator has said of that version.
+    pub denied: Vec<Claimant>,
     under_way: u32,
     checked_at: Moment,
     /// By version.
@@ -88,6 +90,8 @@ pub struct Awaited {
     pub named: Named,
     /// Present if it is records, which must also pass the read barrier. Otherwise it is acknowledgements.
     pub arrival: Option<Arrival>,
+    /// Present if it is a last delivery.
+    pub claimant: Option<Claimant>,
 }
 
 impl Queue {
@@ -131,6 +135,12 @@ impl Queue {
 
     /// Returns false if the tenure has ended.
     pub fn handle_answer(&mut self, answer: ToLeader) -> bool {
+        let (answer, denied) = match answer {
+            ToLeader::SavedButDenied { tenure, version, denied } => {
+                (ToLeader::Saved { tenure, version }, denied)
+            }
+            answer => (answer, Vec::new()),
+        };
         match (&mut self.stage, answer) {
             (Stage::Opening(it @ Opening::Asking(None)), ToLeader::New { serial, is_added })
                 if serial == self.serial =>
@@ -145,7 +155,7 @@ impl Queue {
             (Stage::Open(it), ToLeader::Saved { tenure, version })
                 if tenure == it.id && it.saved < version =>
             {
-                it.saved = version;
+                (it.saved, it.denied) = (version, denied);
                 it.under_way = if version == it.sent { 0 } else { it.under_way.saturating_sub(1) };
                 if version < it.sent {
                     self.repeats = 0;
@@ -237,10 +247,12 @@ impl Queue {
             Stage::Opening(_) => unreachable!("it has its answer"),
             Stage::Open(it) => {
                 (it.sent, it.under_way, it.checked_at) = (it.window.version(), it.under_way + 1, now.at);
-                ToCoordinator::Save {
-                    tenure: it.id,
-                    version: it.sent,
-                    progress: it.window.progress(self.epoch),
+                let (tenure, version, progress) = (it.id, it.sent, it.window.progress(self.epoch));
+                match it.window.claimants() {
+                    claimants if !claimants.is_empty() && voice.replicas.image().version >= Version::V13 => {
+                        ToCoordinator::SaveAndClaim { tenure, version, progress, claimants }
+                    }
+                    _ => ToCoordinator::Save { tenure, version, progress },
                 }
             }
         };
@@ -290,6 +302,7 @@ impl Tenure {
             window,
             sent: 0,
             saved: 0,
+            denied: Vec::new(),
             under_way: 0,
             checked_at: now,
             awaited: VecDeque::new(),

@@ -3,12 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use shoal_base::{Account, Moment, Offset, PartitionId};
+use shoal_base::{Account, Moment, Offset, PartitionId, crc32c, encode};
 use shoal_kafka_codec::ErrorCode;
 use shoal_partitions::ConnectionId;
 
 use super::window::SessionId;
 use super::{Named, Request, RequestId, Room, SessionStep};
+use crate::Claimant;
 
 const SESSION_BYTES: usize = 4096;
 /// With its part in a fetch that waits.
@@ -26,6 +27,7 @@ fn name_of(request: &Request) -> Name {
 pub struct Session {
     pub group: Arc<str>,
     name: Name,
+    pub claimant: Claimant,
     connection: ConnectionId,
     account: Account,
     next_epoch: i32,
@@ -36,6 +38,10 @@ pub struct Session {
     pub locked_in: BTreeSet<PartitionId>,
     /// The latest that it was given, and when.
     pub last_delivery: Option<((PartitionId, Offset), Moment)>,
+    /// Since when it has been denied them, because its member holds one elsewhere.
+    pub denied_since: Option<Moment>,
+    /// Its last fetch was denied one, so its next only waits.
+    pub must_rest: bool,
     pub unanswered: BTreeSet<RequestId>,
 }
 
@@ -120,6 +126,7 @@ impl Sessions {
         let session = Session {
             group: request.group.as_str().into(),
             name: name_of(request),
+            claimant: Claimant(crc32c(&encode(&name_of(request)))),
             connection: request.connection,
             account: request.account,
             next_epoch: 0,
@@ -127,6 +134,8 @@ impl Sessions {
             last_served: None,
             locked_in: BTreeSet::new(),
             last_delivery: None,
+            denied_since: None,
+            must_rest: false,
             unanswered: BTreeSet::new(),
         };
         self.last += 1;

@@ -12,6 +12,7 @@ use shoal_records::Records;
 use super::inflation::Inflater;
 use super::window::{Offer, SessionId, Window, length};
 use super::{Delivery, Fetch, isolation};
+use crate::Claimant;
 
 /// For one answer and partition. Aborted transactions can leave long stretches without a record.
 const MOST_READS: usize = 8;
@@ -63,6 +64,7 @@ impl Budget {
 pub struct Taking<'a> {
     pub id: PartitionId,
     pub session: SessionId,
+    pub claimant: Claimant,
     pub reader: Reader,
     pub config: &'a GroupConfig,
     /// Of the records that may be unsettled.
@@ -182,7 +184,7 @@ impl Taking<'_> {
             return false;
         }
         let promised = offsets.start..offsets.start + count as i64;
-        self.window.promise(promised.clone(), self.session, is_last);
+        self.window.promise(promised.clone(), self.session, is_last.then_some(self.claimant));
         match self.delivery.locked.last_mut() {
             Some((last, number)) if (last.end, *number) == (promised.start, deliveries + 1) => {
                 last.end = promised.end

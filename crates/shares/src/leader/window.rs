@@ -6,8 +6,8 @@ use std::ops::Range;
 use shoal_base::{LeaderEpoch, Moment, Offset, earliest, mark};
 use shoal_metadata::GroupConfig;
 
-use crate::Progress;
 use crate::progress::{Death, Unsettled};
+use crate::{Claimant, Progress};
 
 /// A member's session. No number is used twice in a run.
 pub type SessionId = u64;
@@ -46,8 +46,8 @@ struct Run {
     state: State,
     /// Those that have ended.
     deliveries: u16,
-    /// It is one record, and is out as a last delivery. Only such a one is ever given up.
-    is_last: bool,
+    /// Present while it is one record that is out as a last delivery. Only such a one is ever given up.
+    claimant: Option<Claimant>,
 }
 
 /// Records that may be handed out.
@@ -88,7 +88,7 @@ impl Window {
     pub fn of(progress: Progress) -> Self {
         let run = |it: &Unsettled| {
             let state = it.death.map_or(State::Available, |death| State::Dead(death, 0));
-            (it.offsets.start, Run { end: it.offsets.end, state, deliveries: it.deliveries, is_last: false })
+            (it.offsets.start, Run { end: it.offsets.end, state, deliveries: it.deliveries, claimant: None })
         };
         Self {
             runs: progress.unsettled.iter().map(run).collect(),
@@ -116,6 +116,10 @@ impl Window {
         // So that a first delivery changes nothing, and needs no disk.
         let untouched = unsettled.pop_if(|it| it.offsets.end == self.end && it.deliveries == 0);
         Progress { end: untouched.map_or(self.end, |it| it.offsets.start), unsettled, epoch: Some(epoch) }
+    }
+
+    pub fn claimants(&self) -> Vec<Claimant> {
+        self.runs.values().filter_map(|run| run.claimant).collect()
     }
 
     pub fn version(&self) -> u64 {
@@ -168,17 +172,17 @@ impl Window {
     }
 
     /// For the first offsets of an offer.
-    pub fn promise(&mut self, offsets: Range<Offset>, session: SessionId, is_last: bool) {
-        assert!(!is_last || length(&offsets) == 1, "a last delivery goes alone");
+    pub fn promise(&mut self, offsets: Range<Offset>, session: SessionId, claimant: Option<Claimant>) {
+        assert!(claimant.is_none() || length(&offsets) == 1, "a last delivery goes alone");
         let state = State::Promised(session);
         if offsets.start < self.end {
             return self.change(offsets, |run| {
                 assert_eq!(run.state, State::Available, "a record has one holder");
-                Some(Run { state, is_last, ..run })
+                Some(Run { state, claimant, ..run })
             });
         }
         assert_eq!(offsets.start, self.end, "no record is skipped");
-        let run = Run { end: offsets.end, state, deliveries: 0, is_last };
+        let run = Run { end: offsets.end, state, deliveries: 0, claimant };
         match self.runs.values_mut().next_back().filter(|last| **last == Run { end: self.end, ..run }) {
             Some(last) => *last = run,
             None => _ = self.runs.insert(offsets.start, run),
@@ -191,11 +195,13 @@ impl Window {
     pub fn keep_promise(&mut self, offsets: Range<Offset>, session: SessionId, until: Option<Moment>) {
         let (state, version) =
             (until.map_or(State::Available, |it| State::Locked(session, it)), self.version);
-        self.change(offsets, |run| {
+        let mut ends_claim = false;
+        self.change(offsets, |mut run| {
             assert_eq!(run.state, State::Promised(session), "a promise is kept once");
+            ends_claim |= run.claimant.take_if(|_| until.is_none()).is_some();
             Some(Run { state, ..run })
         });
-        (self.alarm, self.version) = (earliest([self.alarm, until]), version);
+        (self.alarm, self.version) = (earliest([self.alarm, until]), version + u64::from(ends_claim));
     }
 
     /// Does nothing, and returns false, unless the session has a lock on every record. The offsets must not overlap.
@@ -262,7 +268,7 @@ impl Window {
         for offsets in
             Vec::from_iter(self.runs.iter().filter(|it| is_early(it.1)).map(|(&at, it)| at..it.end))
         {
-            self.change(offsets, |run| Some(Run { state: State::Available, is_last: false, ..run }));
+            self.change(offsets, |run| Some(Run { state: State::Available, ..run }));
         }
     }
 
@@ -321,16 +327,16 @@ impl Window {
 impl Run {
     fn after_delivery(self, config: &GroupConfig, version: u64) -> Self {
         // The limit may have changed since the delivery began.
-        if self.is_last && self.deliveries + 1 >= config.most_deliveries {
+        if self.claimant.is_some() && self.deliveries + 1 >= config.most_deliveries {
             mark!("shares: a record is given up after too many deliveries");
             return self.dead(Death::TooManyDeliveries, version);
         }
-        Self { state: State::Available, deliveries: self.deliveries + 1, is_last: false, ..self }
+        Self { state: State::Available, deliveries: self.deliveries + 1, claimant: None, ..self }
     }
 
     /// Whether it gets a letter is not decided here, since the configs that this broker knows may be old.
     fn dead(self, death: Death, version: u64) -> Self {
-        Self { state: State::Dead(death, version), deliveries: self.deliveries + 1, ..self }
+        Self { state: State::Dead(death, version), deliveries: self.deliveries + 1, claimant: None, ..self }
     }
 }
 
@@ -388,7 +394,7 @@ mod tests {
                     let first = plain.iter().position(|it| !it.is_settled && it.lock.is_none()).unwrap();
                     prop_assert_eq!(offsets.start, first as i64);
                     let taken = offsets.start..offsets.end.min(offsets.start + (count as u64).min(most_together) as i64);
-                    window.promise(taken.clone(), session, most_together == 1);
+                    window.promise(taken.clone(), session, (most_together == 1).then_some(Claimant(0)));
                     window.keep_promise(taken.clone(), session, Some(now + config.lock));
                     for it in &mut plain[first..taken.end as usize] {
                         prop_assert_eq!(*it, Plain { deliveries, ..Plain::default() });
