@@ -1,5 +1,8 @@
 //! Objects that were never recorded, beside a log that has forgotten its history or a store that has lost the right ones.
 
+use std::cell::Cell;
+use std::rc::Rc;
+
 use shoal_base::{Offset, Versions};
 use shoal_sim::{Setup, Sim, TopicPartition, secs};
 
@@ -140,7 +143,9 @@ fn objects_of_a_deposed_leader_do_not_expire_early_in_the_place_of_many_missing_
 }
 
 /// Three leaders upload one object each.
-fn lose_every_log_and_object(lost: Offset, versions: Versions, missing_from: Offset) {
+fn lose_every_log_and_object(lost: Offset, versions: Versions, may_miss_from: &'static [Offset]) -> Offset {
+    let missing_from = Rc::new(Cell::new(0));
+    let seen = Rc::clone(&missing_from);
     apart_on(Setup { versions, ..with_small_objects() }, async move |sim| {
         let (partition, _) = tiered(sim, &[A, B, C]).await;
         sim.waive("t");
@@ -153,27 +158,33 @@ fn lose_every_log_and_object(lost: Offset, versions: Versions, missing_from: Off
         sim.harm_object(&keys[lost as usize], |_| None);
         assert_eq!(replay(sim, &partition).await, None);
         let missing = sim.image().tiers.bad_objects.get_min().unwrap().1[0].offsets.clone();
-        assert_eq!(missing, missing_from..10 * lost + 10, "sound objects are called missing");
+        assert!(
+            may_miss_from.contains(&missing.start) && missing.end == 10 * lost + 10,
+            "{missing:?} are called missing"
+        );
+        seen.set(missing.start);
     });
+    missing_from.get()
 }
 
 #[test]
 fn a_log_without_its_history_finds_the_objects_before_a_lost_one() {
     [Versions::OF_VERSION_11, Versions::SUPPORTED]
         .into_iter()
-        .for_each(|it| lose_every_log_and_object(1, it, 10));
+        .for_each(|it| _ = lose_every_log_and_object(1, it, &[10]));
 }
 
 #[test]
 fn a_log_without_its_history_finds_the_objects_before_a_lost_last_one() {
-    lose_every_log_and_object(2, Versions::SUPPORTED, 20);
+    lose_every_log_and_object(2, Versions::SUPPORTED, &[20]);
 }
 
 /// `journal/bugs/history-lost-before-version-12.md`
 #[test]
-#[should_panic(expected = "sound objects are called missing")]
+#[should_panic(expected = "the objects before it are called missing")]
 fn before_version_12_too_a_log_without_its_history_finds_the_objects_before_a_lost_last_one() {
-    lose_every_log_and_object(2, Versions::OF_VERSION_11, 20);
+    let missing_from = lose_every_log_and_object(2, Versions::OF_VERSION_11, &[0, 20]);
+    assert_eq!(missing_from, 20, "the objects before it are called missing");
 }
 
 /// `journal/bugs/late-garbled-upload-hides-its-sound-twin.md`. The harm is to a batch, to the index, or to the size.

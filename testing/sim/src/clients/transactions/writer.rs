@@ -15,9 +15,12 @@ use crate::clients::routing::Route;
 use crate::clients::samples::{add, of};
 use crate::clients::{outcome, text};
 use crate::world::Cue;
-use crate::{Lost, Sim, TopicPartition, Trouble, secs};
+use crate::{Lost, Sim, TopicPartition, Trouble, ms, secs};
 
-/// All of them use the sequences of batches that have timed out again.
+/// In the message of the one refusal after which it keeps its connection.
+const ASKED_AGAIN: &str = "may be a late one";
+
+/// All but the last use the sequences of batches that have timed out again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Habit {
     None,
@@ -26,6 +29,8 @@ pub enum Habit {
     /// As KafkaJS, it has one request in flight. If that fails, it uses all its sequences again, even those that were
     /// acknowledged, and keeps its epoch.
     SequenceReset,
+    /// As Sarama behind a proxy, it goes on to the next sequence, and what it has given up may come over a connection that opens late.
+    NumbersOn,
 }
 
 /// A record of each key for each partition.
@@ -111,7 +116,7 @@ impl Writer {
             let Err(trouble) = self.deliver(&mut unacknowledged).await else { continue };
             if self.habit == Habit::SequenceReset {
                 self.sequences = before;
-            } else if matches!(trouble, Trouble::Lost(_)) {
+            } else if self.habit != Habit::NumbersOn && matches!(trouble, Trouble::Lost(_)) {
                 unacknowledged
                     .into_iter()
                     .for_each(|it| *self.sequences.entry(it.partition).or_default() -= 1);
@@ -160,6 +165,14 @@ impl Writer {
         let (sim, until) = (self.sim.clone(), self.sim.now() + self.delivery_timeout);
         while let Some(first) = unacknowledged.first() {
             let via = self.route_to(&first.partition);
+            if self.habit == Habit::NumbersOn
+                && sim.roll(|dice| dice.chance(self.lateness))
+                && let Some(leader) = sim.leader_of(&first.partition)
+            {
+                sim.send_through_slow_proxy(leader, request_of(&self.id, &unacknowledged[..1]), self.version);
+                self.hang_up(&via);
+                return Err(Lost::TimedOut.into());
+            }
             let attempt =
                 sim.timeout(until.saturating_sub(sim.now()), self.attempt(&via, unacknowledged)).await;
             debug!("{} writing by way of {via}: {attempt:?}", *self.id);
@@ -220,8 +233,8 @@ impl Writer {
             }
         }
         sim.world().give_cue(Cue::WriteSent);
-        let mut refusal = Ok(());
-        for batches in requests() {
+        let (mut refusal, mut is_asked_again) = (Ok(()), false);
+        for (at, batches) in requests().enumerate() {
             let answer = connection.receive::<ProduceRequest>(self.request_timeout).await?;
             for (batch, answer) in
                 batches.iter().zip(answer.responses.iter().flat_map(|it| &it.partition_responses))
@@ -230,6 +243,9 @@ impl Writer {
                     .inspect_err(|it| debug!("record {} of {}: {it:?}", batch.number, batch.partition))
                 {
                     Ok(()) => acknowledge(sim, batch, answer.base_offset, unacknowledged),
+                    Err(_) if answer.error_message.as_ref().is_some_and(|it| it.contains(ASKED_AGAIN)) => {
+                        is_asked_again = true
+                    }
                     Err(Trouble::Refused(error)) if !error.is_retriable() => {
                         refusal = Err(Trouble::Refused(error))
                     }
@@ -237,6 +253,13 @@ impl Writer {
                 }
             }
             let is_final = matches!(refusal, Err(Trouble::Refused(error)) if !error.is_retriable());
+            if is_asked_again && !is_final {
+                for _ in requests().skip(at + 1) {
+                    connection.receive::<ProduceRequest>(self.request_timeout).await?;
+                }
+                sim.sleep(ms(10)).await;
+                return Ok(());
+            }
             if is_final || self.habit != Habit::InfersSuccess {
                 refusal?;
             }
