@@ -23,6 +23,15 @@ Offsets say nothing across leaders, and a client puts their responses into one p
 So the coordinator grants each member one last delivery at a time, in the save that the record waits for anyway (`shares/src/group/claims.rs`). One for the whole group would also cover members that share a process.
 But each lapsed lock would then hold up every partition for 30 s. [What a member already holds](bugs/last-delivery-follows-another-bad-job.md) is still not looked at.
 
+That was not enough for [clean restarts with six leaders](bugs/clean-restarts-give-up-jobs-of-several-leaders.md), where each gave its sixteens and fours at once, and most went unseen.
+
+| What needs a claim | Given up, of 600 |
+|---|---|
+| Nothing | 34 to 45, in four runs |
+| Last deliveries | 17, in one run |
+| **Also the two deliveries before, if the last one ended with its session or its lock** | 0, in four runs |
+| Those two, however the last one ended | Not built. Wherever workers release records to try them again, partitions would queue for each member's claim for ever. |
+
 `Window` gives up only a record whose delivery began as a last one. So a limit that is lowered under a delivery costs one more delivery, and no record.
 
 ## A checker that was wrong

@@ -1,14 +1,6 @@
 # clean-restarts-give-up-jobs-of-several-leaders
 
-**Status:** open, no time. **Kind:** A.
-
-**Feature:** consuming. **Title:** Clean restarts of a worker that has several leaders give up jobs that it never began.
-
-**What is left:** A worker of franz-go that ends cleanly after a few jobs still uses up the deliveries of good ones, if its partitions have several leaders. With six leaders and a restart after each 20 jobs, about 40 of 600 were given up unseen. Give the group a topic for dead letters, and raise `share.delivery.count.limit`.
-
-**Met:** in one fault.
-
-**Test:** `clean-restarts-give-up-jobs-of-several-leaders` is expected to fail.
+**Status:** fixed. **Kind:** A.
 
 **Found by:** an independent check of the fixes to share groups.
 
@@ -17,3 +9,10 @@ One job that made the worker panic took 1 or 2 good ones along, from other leade
 
 **The cause.** `most_together` and `Session::last_delivery` bound one leader's answers. A member has a session with each leader, and one poll joins their answers. So a last delivery lies behind other leaders' records,
 and is released unseen when the member closes. The cases of that fix have one partition on one broker.
+
+**The fix.** Records that are on their last three deliveries, and whose last one ended with its session or its lock, need their member's [claim](bad-job-takes-other-leaders-jobs-along.md) as last deliveries do. So they come from one partition at a time.
+Claims for last deliveries alone still lost 17 of 600. See [the decision](../last-deliveries.md).
+
+**The tests.** The case failed without the fix, and so did the script `what_members_have_twice_abandoned_comes_from_one_leader_at_a_time`.
+
+**The cost.** After repeated restarts, a member works such records off one partition after another, and those partitions give it nothing newer meanwhile. One long job among them holds the others up, unless another member takes them. [A rest remains](last-delivery-follows-another-bad-job.md).

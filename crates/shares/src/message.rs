@@ -77,7 +77,7 @@ pub enum ToCoordinator {
     },
     /// Each is whole, and replaces those of lower versions.
     Save { tenure: u64, version: u64, progress: Progress },
-    /// The same, while these members hold a last delivery of the partition, or are about to. Since cluster version 13.
+    /// The same, while these members hold records of the partition that need a claim, or are about to. Since cluster version 13.
     SaveAndClaim { tenure: u64, version: u64, progress: Progress, claimants: Vec<Claimant> },
 }
 
@@ -112,7 +112,7 @@ pub enum ToLeader {
     },
     /// Unasked, while the progress has dead records. Since cluster version 13.
     LettersOwed,
-    /// It is saved, but these hold a last delivery of another partition, and must not be given one here.
+    /// It is saved, but these have their claims in other partitions, and must not be given such records here.
     SavedButDenied {
         tenure: u64,
         version: u64,

@@ -13,7 +13,7 @@ from support.rig import FAULT, ask, case, host
 from support.shares import Workers, order
 
 
-@case(fails="skipped records were delivered")
+@case
 def reset_at_a_late_coordinator_is_cut_back(cluster):
     """The coordinator has yet to hear that t has a new leader, which takes 100 records. The group is set to the end."""
     controller, stale, third = three_on_a_segment(cluster)

@@ -11,7 +11,7 @@ from support.shares import configure_group, order
 from support.stock_clients import build_go, server_list, servers
 
 
-@case(fails="good jobs were given up")
+@case
 def clean_restarts_give_up_jobs_of_several_leaders(cluster):
     """A franz-go worker ends cleanly after each 20 of 600 good jobs, on six leaders. In the control one broker leads all."""
     # This is only for Kafka.

@@ -15,6 +15,7 @@ use shoal_kafka_codec::messages::{
 use shoal_metadata::{Operation, ResourceKind};
 
 use super::check_group;
+use crate::admin::ReadIndexNeed;
 use crate::failure::{Failure, Outcome};
 use crate::handler::{Call, Handler};
 use crate::security::Rights;
@@ -42,6 +43,11 @@ fn is_forbidden(answer: &Result<Answer, Failure>) -> bool {
 }
 
 impl Handler for AlterShareGroupOffsetsRequest {
+    /// The new progress takes its partition's epoch from the image, and would be cut back to the end of an old one.
+    fn read_index_need(&self) -> ReadIndexNeed {
+        ReadIndexNeed::Required
+    }
+
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
         let line = line(&call, Operation::Read, &self.group_id, "reset");
         api.delete_once_logged(call, line, |api, call, logged| reset(*self, api, call, logged));
@@ -66,7 +72,7 @@ fn reset(request: AlterShareGroupOffsetsRequest, api: &mut Api, call: Call<'_>, 
         told.with_topic_id(topic.map(|it| it.uuid).unwrap_or_default()).with_topic_name(asked.topic_name)
     }));
     let (group, question) = (request.group_id.as_str(), Question::Share(ShareQuestion::Reset(starts)));
-    let part = logged.and(check_group(image, group)).map(|()| (group, question));
+    let part = logged.and(call.to.confirmed()).and(check_group(image, group)).map(|()| (group, question));
     let (rights, name) = (call.to.rights.clone(), request.group_id.clone());
     api.groups.ask_one(call, part, move |_, answer| {
         conclude(&rights, &name, "reset", &answer);
@@ -79,6 +85,11 @@ fn reset(request: AlterShareGroupOffsetsRequest, api: &mut Api, call: Call<'_>, 
 }
 
 impl Handler for DeleteShareGroupOffsetsRequest {
+    /// The image says whether dead letters are owed.
+    fn read_index_need(&self) -> ReadIndexNeed {
+        ReadIndexNeed::Required
+    }
+
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
         let line = line(&call, Operation::Delete, &self.group_id, "delete");
         api.delete_once_logged(call, line, |api, call, logged| forget(*self, api, call, logged));
@@ -96,7 +107,9 @@ fn forget(
     };
     let topics = Vec::from_iter(request.topics.into_iter().map(|it| (find(&it.topic_name), it.topic_name)));
     let doomed = BTreeSet::from_iter(topics.iter().filter_map(|it| Some(it.0.ok()?.0)));
-    let part = logged.map(|()| (request.group_id.as_str(), Question::Share(ShareQuestion::Forget(doomed))));
+    let part = logged
+        .and(call.to.confirmed())
+        .map(|()| (request.group_id.as_str(), Question::Share(ShareQuestion::Forget(doomed))));
     let (rights, name) = (call.to.rights.clone(), request.group_id.clone());
     api.groups.ask_one(call, part, move |_, answer| {
         conclude(&rights, &name, "delete", &answer);

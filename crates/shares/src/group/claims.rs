@@ -1,4 +1,5 @@
-//! A member holds one last delivery at a time, whichever leaders it reads from. Or one bad record would take the others with it.
+//! Records that are close to being given up go to a member from one partition at a time, whichever leaders it reads from. A client
+//! joins their answers, so one bad record would take the others with it, and a restart would leave most of them unseen.
 //!
 //! This is kept in memory only, and a new coordinator learns it from the next saves.
 

@@ -82,15 +82,16 @@ impl Dispatcher {
             awaited: 0,
         };
 
+        let closes = request.step == SessionStep::Close;
         for (named, acknowledgements) in request.acknowledgements {
             let partition = find(named);
             let outcome = partition.and_then(|it| {
-                self.acknowledge(now, replicas, (id, &mut pending), (named, it), &acknowledgements?)
+                self.acknowledge(now, replicas, (id, &mut pending), (named, it), closes, &acknowledgements?)
             });
             let acknowledge_error = outcome.err().or(Some(ErrorCode::RequestTimedOut));
             pending.parts.insert(named, Part { id: partition.ok(), acknowledge_error, ..Part::default() });
         }
-        if request.step == SessionStep::Close {
+        if closes {
             self.end_session(now.at, image, session);
         }
         if let Some(mut fetch) = request.fetch {
@@ -153,6 +154,7 @@ impl Dispatcher {
         replicas: &ReplicaHandle,
         (request, pending): (RequestId, &mut Pending),
         (named, id): (Named, PartitionId),
+        closes: bool,
         all: &[Acknowledgement],
     ) -> Result<(), ErrorCode> {
         replicas.leading(id).map_err(code_of)?;
@@ -160,7 +162,7 @@ impl Dispatcher {
         let may = config.may_renew || all.iter().all(|it| it.verdict != Verdict::Renew);
         let queue = self.queues.get_mut(&key).filter(|_| may).ok_or(ErrorCode::InvalidRecordState)?;
         let tenure = queue.tenure().ok_or(ErrorCode::InvalidRecordState)?;
-        if !tenure.window.acknowledge(now.at, pending.session, all, config) {
+        if !tenure.window.acknowledge(now.at, pending.session, closes, all, config) {
             mark!("shares: an acknowledgement comes without a lock");
             return Err(ErrorCode::InvalidRecordState);
         }
@@ -232,12 +234,14 @@ impl Dispatcher {
                 budget: &mut budget,
                 inflater: Inflater { now: now.at, all: &mut self.inflation, own: pace },
                 delivery: Delivery::default(),
+                has_claimed: false,
             };
-            let (supply, delivery) = (taking.take(now, replicas), taking.delivery);
+            let (supply, delivery, has_claimed) =
+                (taking.take(now, replicas), taking.delivery, taking.has_claimed);
             if !delivery.locked.is_empty() {
                 // So that the barrier does not begin only after the save.
                 _ = replicas.pass_barrier(now, partition, pending.arrival, Claim::Presence);
-                let claimant = budget.last_delivery.and(Some(claimant));
+                let claimant = has_claimed.then_some(claimant);
                 let (version, arrival) = (tenure.window.version(), Some(pending.arrival));
                 tenure.awaited.push_back(Awaited { version, request: id, named, arrival, claimant });
                 pending.awaited += 1;
@@ -315,7 +319,7 @@ impl Dispatcher {
     ) {
         let Some(pending) = self.requests.get_mut(&awaited.request) else { return };
         if let Some(session) = self.sessions.get(pending.session).filter(|_| awaited.arrival.is_some()) {
-            mark!("shares: a last delivery waits for its member's other one", if is_denied);
+            mark!("shares: records wait for their member's claim in another partition", if is_denied);
             session.denied_since = session.denied_since.or(Some(now)).filter(|_| is_denied);
             session.must_rest = is_denied;
         }

@@ -90,7 +90,7 @@ pub struct Awaited {
     pub named: Named,
     /// Present if it is records, which must also pass the read barrier. Otherwise it is acknowledgements.
     pub arrival: Option<Arrival>,
-    /// Present if it is a last delivery.
+    /// Present if it is records that need a claim.
     pub claimant: Option<Claimant>,
 }
 

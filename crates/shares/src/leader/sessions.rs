@@ -38,9 +38,9 @@ pub struct Session {
     pub locked_in: BTreeSet<PartitionId>,
     /// The latest that it was given, and when.
     pub last_delivery: Option<((PartitionId, Offset), Moment)>,
-    /// Since when it has been denied them, because its member holds one elsewhere.
+    /// Since when it has been denied records, because its member's claim is in another partition.
     pub denied_since: Option<Moment>,
-    /// Its last fetch was denied one, so its next only waits.
+    /// Its last fetch was denied, so its next only waits.
     pub must_rest: bool,
     pub unanswered: BTreeSet<RequestId>,
 }

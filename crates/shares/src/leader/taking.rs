@@ -75,6 +75,7 @@ pub struct Taking<'a> {
     pub budget: &'a mut Budget,
     pub inflater: Inflater<'a>,
     pub delivery: Delivery,
+    pub has_claimed: bool,
 }
 
 impl Taking<'_> {
@@ -161,7 +162,7 @@ impl Taking<'_> {
     fn promise(
         &mut self,
         batch: &Batch,
-        Offer { offsets, deliveries, most_together }: Offer,
+        Offer { offsets, deliveries, most_together, needs_claim }: Offer,
         until: Offset,
     ) -> bool {
         let (header, room, left) = (batch.header(), self.room_for(&offsets), self.budget.left);
@@ -184,7 +185,8 @@ impl Taking<'_> {
             return false;
         }
         let promised = offsets.start..offsets.start + count as i64;
-        self.window.promise(promised.clone(), self.session, is_last.then_some(self.claimant));
+        self.window.promise(promised.clone(), self.session, is_last, needs_claim.then_some(self.claimant));
+        self.has_claimed |= needs_claim;
         match self.delivery.locked.last_mut() {
             Some((last, number)) if (last.end, *number) == (promised.start, deliveries + 1) => {
                 last.end = promised.end

@@ -1,6 +1,6 @@
 //! The records of one partition that a group has begun and not settled, with their locks. It knows no log and no peer.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use shoal_base::{LeaderEpoch, Moment, Offset, earliest, mark};
@@ -46,7 +46,11 @@ struct Run {
     state: State,
     /// Those that have ended.
     deliveries: u16,
-    /// Present while it is one record that is out as a last delivery. Only such a one is ever given up.
+    /// The last of them ended with its session or its lock, and not by the word of a member that went on.
+    was_abandoned: bool,
+    /// It is one record, and is out as a last delivery. Only such a one is ever given up.
+    is_last: bool,
+    /// Present while it is out, if its offer needed a claim.
     claimant: Option<Claimant>,
 }
 
@@ -58,6 +62,8 @@ pub struct Offer {
     pub deliveries: u16,
     /// Of the records in an answer that has any of these.
     pub most_together: u64,
+    /// A member that ends soon would leave most of them unseen, if each partition gave it so many. So only one may at a time.
+    pub needs_claim: bool,
 }
 
 /// One record that ends its reader costs all that came with it a delivery, and so does a member that stops. So records
@@ -88,7 +94,8 @@ impl Window {
     pub fn of(progress: Progress) -> Self {
         let run = |it: &Unsettled| {
             let state = it.death.map_or(State::Available, |death| State::Dead(death, 0));
-            (it.offsets.start, Run { end: it.offsets.end, state, deliveries: it.deliveries, claimant: None })
+            let (deliveries, was_abandoned) = (it.deliveries, it.deliveries > 0);
+            (it.offsets.start, Run { state, deliveries, was_abandoned, ..Run::new(it.offsets.end) })
         };
         Self {
             runs: progress.unsettled.iter().map(run).collect(),
@@ -119,7 +126,7 @@ impl Window {
     }
 
     pub fn claimants(&self) -> Vec<Claimant> {
-        self.runs.values().filter_map(|run| run.claimant).collect()
+        BTreeSet::from_iter(self.runs.values().filter_map(|run| run.claimant)).into_iter().collect()
     }
 
     pub fn version(&self) -> u64 {
@@ -147,10 +154,17 @@ impl Window {
     /// The first from this offset on.
     pub fn offer(&self, from: Offset, config: &GroupConfig) -> Offer {
         match self.runs.range(from..).find(|(_, run)| run.state == State::Available) {
-            Some((&start, &Run { end, deliveries, .. })) => {
-                Offer { offsets: start..end, deliveries, most_together: most_together(deliveries, config) }
+            Some((&start, &Run { end, deliveries, was_abandoned, .. })) => {
+                let most_together = most_together(deliveries, config);
+                let needs_claim = most_together == 1 || was_abandoned && most_together < u64::MAX;
+                Offer { offsets: start..end, deliveries, most_together, needs_claim }
             }
-            None => Offer { offsets: self.end..Offset::MAX, deliveries: 0, most_together: u64::MAX },
+            None => Offer {
+                offsets: self.end..Offset::MAX,
+                deliveries: 0,
+                most_together: u64::MAX,
+                needs_claim: false,
+            },
         }
     }
 
@@ -172,17 +186,23 @@ impl Window {
     }
 
     /// For the first offsets of an offer.
-    pub fn promise(&mut self, offsets: Range<Offset>, session: SessionId, claimant: Option<Claimant>) {
-        assert!(claimant.is_none() || length(&offsets) == 1, "a last delivery goes alone");
+    pub fn promise(
+        &mut self,
+        offsets: Range<Offset>,
+        session: SessionId,
+        is_last: bool,
+        claimant: Option<Claimant>,
+    ) {
+        assert!(!is_last || length(&offsets) == 1, "a last delivery goes alone");
         let state = State::Promised(session);
         if offsets.start < self.end {
             return self.change(offsets, |run| {
                 assert_eq!(run.state, State::Available, "a record has one holder");
-                Some(Run { state, claimant, ..run })
+                Some(Run { state, is_last, claimant, ..run })
             });
         }
         assert_eq!(offsets.start, self.end, "no record is skipped");
-        let run = Run { end: offsets.end, state, deliveries: 0, claimant };
+        let run = Run { state, is_last, claimant, ..Run::new(offsets.end) };
         match self.runs.values_mut().next_back().filter(|last| **last == Run { end: self.end, ..run }) {
             Some(last) => *last = run,
             None => _ = self.runs.insert(offsets.start, run),
@@ -209,6 +229,7 @@ impl Window {
         &mut self,
         now: Moment,
         session: SessionId,
+        closes: bool,
         all: &[Acknowledgement],
         config: &GroupConfig,
     ) -> bool {
@@ -228,7 +249,7 @@ impl Window {
             let version = self.version + 1;
             self.change(offsets.clone(), |run| match verdict {
                 Verdict::Gap | Verdict::Accept => None,
-                Verdict::Release => Some(run.after_delivery(config, version)),
+                Verdict::Release => Some(run.after_delivery(closes, config, version)),
                 Verdict::Reject => Some(run.dead(Death::Rejected, version)),
                 Verdict::Renew => Some(Run { state: State::Locked(session, now + config.lock), ..run }),
             });
@@ -292,7 +313,7 @@ impl Window {
         self.alarm = alarm;
         for offsets in &ended {
             let version = self.version + 1;
-            self.change(offsets.clone(), |run| Some(run.after_delivery(config, version)));
+            self.change(offsets.clone(), |run| Some(run.after_delivery(true, config, version)));
         }
         ended.len()
     }
@@ -325,18 +346,29 @@ impl Window {
 }
 
 impl Run {
-    fn after_delivery(self, config: &GroupConfig, version: u64) -> Self {
+    fn new(end: Offset) -> Self {
+        Self {
+            end,
+            state: State::Available,
+            deliveries: 0,
+            was_abandoned: false,
+            is_last: false,
+            claimant: None,
+        }
+    }
+
+    fn after_delivery(self, was_abandoned: bool, config: &GroupConfig, version: u64) -> Self {
         // The limit may have changed since the delivery began.
-        if self.claimant.is_some() && self.deliveries + 1 >= config.most_deliveries {
+        if self.is_last && self.deliveries + 1 >= config.most_deliveries {
             mark!("shares: a record is given up after too many deliveries");
             return self.dead(Death::TooManyDeliveries, version);
         }
-        Self { state: State::Available, deliveries: self.deliveries + 1, claimant: None, ..self }
+        Self { deliveries: self.deliveries + 1, was_abandoned, ..Self::new(self.end) }
     }
 
     /// Whether it gets a letter is not decided here, since the configs that this broker knows may be old.
     fn dead(self, death: Death, version: u64) -> Self {
-        Self { state: State::Dead(death, version), deliveries: self.deliveries + 1, claimant: None, ..self }
+        Self { state: State::Dead(death, version), deliveries: self.deliveries + 1, ..Self::new(self.end) }
     }
 }
 
@@ -381,7 +413,7 @@ mod tests {
                     let records = &mut plain[named.start as usize..named.end as usize];
                     let is_valid = records.iter().all(|it| it.lock.is_some_and(|it| it.0 == session && now < it.1));
                     let all = [Acknowledgement { offsets: named, verdict }];
-                    prop_assert_eq!(window.acknowledge(now, session, &all, config), is_valid);
+                    prop_assert_eq!(window.acknowledge(now, session, false, &all, config), is_valid);
                     for it in records.iter_mut().filter(|_| is_valid) {
                         match verdict {
                             Verdict::Renew => it.lock = Some((session, now + config.lock)),
@@ -390,11 +422,11 @@ mod tests {
                         }
                     }
                 } else if step < 7 {
-                    let Offer { offsets, deliveries, most_together } = window.offer(0, config);
+                    let Offer { offsets, deliveries, most_together, .. } = window.offer(0, config);
                     let first = plain.iter().position(|it| !it.is_settled && it.lock.is_none()).unwrap();
                     prop_assert_eq!(offsets.start, first as i64);
                     let taken = offsets.start..offsets.end.min(offsets.start + (count as u64).min(most_together) as i64);
-                    window.promise(taken.clone(), session, (most_together == 1).then_some(Claimant(0)));
+                    window.promise(taken.clone(), session, most_together == 1, None);
                     window.keep_promise(taken.clone(), session, Some(now + config.lock));
                     for it in &mut plain[first..taken.end as usize] {
                         prop_assert_eq!(*it, Plain { deliveries, ..Plain::default() });

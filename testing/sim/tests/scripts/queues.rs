@@ -288,6 +288,34 @@ fn no_job_is_given_up_for_a_bad_neighbour_or_for_clean_restarts() {
 }
 
 #[test]
+fn what_members_have_twice_abandoned_comes_from_one_leader_at_a_time() {
+    apart(async |sim| {
+        let Queue { group, partition, .. } = queue(sim, &[A, B, C]).await;
+        let reading = |partitions| {
+            Rc::new(ShareGroup { name: group.name.clone(), partitions, mischief: 0.0.into(), ..*group })
+        };
+        let other = written(sim, "u", &[B, C, A]).await.0;
+        sim.share_heartbeat(&reading(vec![partition, other.clone()]), "m", 0).await.unwrap();
+        let sessions =
+            || (sim.share_session(&group, "m", A), sim.share_session(&reading(vec![other.clone()]), "m", B));
+        for number in [1, 2] {
+            let (mut at_a, mut at_b) = sessions();
+            receive(sim, &mut at_a, &deliveries(0..10, number)).await;
+            receive(sim, &mut at_b, &[(0, number)]).await;
+            for mut session in [at_a, at_b] {
+                session.judge(|_| Some(Verdict::Release));
+                session.acknowledge(true).await.unwrap();
+            }
+        }
+        let (mut at_a, mut at_b) = sessions();
+        receive(sim, &mut at_a, &deliveries(0..10, 3)).await;
+        assert_eq!(at_b.fetch().await, Ok(Vec::new()));
+        assert!(accept_all(&mut at_a).await);
+        sim.within(secs(1), "the other follows", receive(sim, &mut at_b, &[(0, 3)])).await;
+    });
+}
+
+#[test]
 fn a_member_holds_one_last_delivery_whichever_leaders_it_reads_from() {
     apart(async |sim| {
         let Queue { group, .. } = queue(sim, &[A, B, C]).await;
@@ -444,6 +472,27 @@ fn a_deposed_leader_tells_no_lag() {
         let (_, lag) = sim.share_offsets(&group.name).await[&partition];
         assert!([-1, 1].contains(&lag), "a record waits, and the lag is {lag}");
         sim.heal();
+    });
+}
+
+#[test]
+fn a_reset_at_a_coordinator_that_lacks_the_newest_leader_is_not_cut_back() {
+    apart(async |sim| {
+        let Queue { group, partition, mut producer, coordinator } = stopped(sim).await;
+        sim.delay_metadata(coordinator, secs(3));
+        sim.crash(A);
+        let leader = || sim.image_of(B).and_then(|it| leader_in(&it, &partition));
+        sim.expect(FAILOVER, "another leads", || leader().is_some_and(|it| it != A)).await;
+        sim.sleep(ms(200)).await;
+        producer.try_write_at(leader().unwrap()).await.unwrap();
+        sim.spawn(async move |sim| {
+            sim.sleep(ms(500)).await;
+            sim.delay_metadata(coordinator, ms(0));
+        });
+        sim.reset_share_group(&group.name, &partition, 11).await.unwrap();
+        sim.sleep(secs(5)).await;
+        assert_eq!(sim.share_offsets(&group.name).await[&partition], (11, 0));
+        sim.start(A);
     });
 }
 
