@@ -3,9 +3,10 @@
 Each has a file that tells how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. A bug's kind is (A) lost data, (B) a wrong answer,
 (C) a crash or hang, (D) a security hole, or (E) another broken promise. What is left of each is under [Known issues](../../docs/known-issues.md).
 
-## Fixed (795)
+## Fixed (823)
 
 - **Lost data:** [a-seed-outvotes-a-survivor](a-seed-outvotes-a-survivor.md), [abandoned-request](abandoned-request.md),
+  [another-kafka-brokers-retention-empties-the-copy](another-kafka-brokers-retention-empties-the-copy.md),
   [apply-deletes-records-that-the-file-keeps](apply-deletes-records-that-the-file-keeps.md),
   [backup-amid-a-restore-takes-the-place-of-the-whole-topic](backup-amid-a-restore-takes-the-place-of-the-whole-topic.md),
   [backup-deletes-input-whose-output-it-lacks](backup-deletes-input-whose-output-it-lacks.md), [backup-from-when-alone](backup-from-when-alone.md),
@@ -20,6 +21,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [claim-of-a-moved-store-forgets-what-is-to-be-set-aside](claim-of-a-moved-store-forgets-what-is-to-be-set-aside.md),
   [clock-set-back-and-forth](clock-set-back-and-forth.md), [clocks-reset-apart](clocks-reset-apart.md), [clocks-wrong-together](clocks-wrong-together.md),
   [clone-from-before-the-upgrade-deletes-production-objects](clone-from-before-the-upgrade-deletes-production-objects.md),
+  [clone-on-the-same-machines-deletes-production-objects](clone-on-the-same-machines-deletes-production-objects.md),
   [closed-file-hides-a-failed-write](closed-file-hides-a-failed-write.md),
   [closed-socket-repeats-its-acknowledgement](closed-socket-repeats-its-acknowledgement.md),
   [closed-source-confirms-a-write-under-way](closed-source-confirms-a-write-under-way.md), [comma-shortens-retention](comma-shortens-retention.md),
@@ -56,6 +58,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [given-up-deletion-beside-a-held-creation](given-up-deletion-beside-a-held-creation.md), [given-up-group-deletion](given-up-group-deletion.md),
   [given-up-reset-of-a-share-group-undoes-a-later-one](given-up-reset-of-a-share-group-undoes-a-later-one.md),
   [group-that-moves-without-a-mirror-loses-its-place](group-that-moves-without-a-mirror-loses-its-place.md), [healthy-from-the-past](healthy-from-the-past.md),
+  [kafka-without-topic-ids-is-promoted-empty](kafka-without-topic-ids-is-promoted-empty.md),
   [kafkajs-with-new-connections-loses-records](kafkajs-with-new-connections-loses-records.md),
   [keep-deletes-the-newer-of-two-backups](keep-deletes-the-newer-of-two-backups.md), [killed-in-recovery](killed-in-recovery.md),
   [lagging-follower-of-kafka-hides-confirmed-output](lagging-follower-of-kafka-hides-confirmed-output.md),
@@ -74,6 +77,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [lost-topic-passes-for-a-deleted-one](lost-topic-passes-for-a-deleted-one.md), [mending-destroys-the-good-copy](mending-destroys-the-good-copy.md),
   [metadata-goes-back](metadata-goes-back.md), [mirror-copies-another-clusters-commits](mirror-copies-another-clusters-commits.md),
   [mirror-copies-commits-of-a-partition-that-has-parted](mirror-copies-commits-of-a-partition-that-has-parted.md),
+  [mirror-drains-its-stage-over-a-hole](mirror-drains-its-stage-over-a-hole.md),
   [mirror-overwrites-a-commit-of-a-group-that-has-moved](mirror-overwrites-a-commit-of-a-group-that-has-moved.md), [missing-journal](missing-journal.md),
   [misspelt-bootstrap-leads-to-another-cluster](misspelt-bootstrap-leads-to-another-cluster.md),
   [monitor-hides-a-moved-transactional-group](monitor-hides-a-moved-transactional-group.md),
@@ -94,18 +98,25 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [other-contents-pass-for-a-retry](other-contents-pass-for-a-retry.md),
   [output-after-a-transactions-offsets-is-lost](output-after-a-transactions-offsets-is-lost.md),
   [output-to-a-topic-made-anew-passes-for-copied](output-to-a-topic-made-anew-passes-for-copied.md),
+  [overlapping-backups-leave-none](overlapping-backups-leave-none.md),
   [override-prefers-a-tail-that-nobody-acknowledged](override-prefers-a-tail-that-nobody-acknowledged.md),
-  [override-trusts-another-history](override-trusts-another-history.md), [planned-promotion-trims-held-input](planned-promotion-trims-held-input.md),
-  [producer-clock-deletes-early](producer-clock-deletes-early.md), [producer-id-after-take-over](producer-id-after-take-over.md),
+  [override-trusts-another-history](override-trusts-another-history.md),
+  [planned-promotion-expires-what-a-group-has-yet-to-read](planned-promotion-expires-what-a-group-has-yet-to-read.md),
+  [planned-promotion-trims-held-input](planned-promotion-trims-held-input.md), [producer-clock-deletes-early](producer-clock-deletes-early.md),
+  [producer-id-after-take-over](producer-id-after-take-over.md),
   [promote-leaves-out-a-partition-that-is-added-meanwhile](promote-leaves-out-a-partition-that-is-added-meanwhile.md),
   [promote-misses-a-slow-writer](promote-misses-a-slow-writer.md), [promotion-drops-changes-made-meanwhile](promotion-drops-changes-made-meanwhile.md),
   [promotion-expires-the-input-that-was-held](promotion-expires-the-input-that-was-held.md),
-  [promotion-trims-a-held-tiered-input](promotion-trims-a-held-tiered-input.md), [raise-leaves-compaction-unlimited](raise-leaves-compaction-unlimited.md),
-  [read-error-while-setting-aside](read-error-while-setting-aside.md), [read-errors-for-a-moment](read-errors-for-a-moment.md),
+  [promotion-trims-a-held-tiered-input](promotion-trims-a-held-tiered-input.md),
+  [quiet-producer-loses-confirmed-records](quiet-producer-loses-confirmed-records.md),
+  [raise-leaves-compaction-unlimited](raise-leaves-compaction-unlimited.md), [read-error-while-setting-aside](read-error-while-setting-aside.md),
+  [read-errors-for-a-moment](read-errors-for-a-moment.md), [read-seek-is-lost-in-a-promotion](read-seek-is-lost-in-a-promotion.md),
   [rebuilt-copy-compacts-a-committed-record-away](rebuilt-copy-compacts-a-committed-record-away.md),
-  [recent-rollback-is-unseen-beside-whole-metadata](recent-rollback-is-unseen-beside-whole-metadata.md), [recreated-topic](recreated-topic.md),
+  [recent-rollback-is-unseen-beside-whole-metadata](recent-rollback-is-unseen-beside-whole-metadata.md),
+  [recovered-sources-old-retention-empties-the-standby](recovered-sources-old-retention-empties-the-standby.md), [recreated-topic](recreated-topic.md),
   [refused-bytes-expire-records](refused-bytes-expire-records.md), [refused-restore-deletes-live-records](refused-restore-deletes-live-records.md),
-  [remade-output-makes-a-commit-safe](remade-output-makes-a-commit-safe.md), [reminder-makes-kafkajs-lose-records](reminder-makes-kafkajs-lose-records.md),
+  [rehearsed-topic-passes-for-whole](rehearsed-topic-passes-for-whole.md), [remade-output-makes-a-commit-safe](remade-output-makes-a-commit-safe.md),
+  [reminder-makes-kafkajs-lose-records](reminder-makes-kafkajs-lose-records.md),
   [repeated-command-shortens-a-later-retention](repeated-command-shortens-a-later-retention.md),
   [replaced-copy-serves-an-aborted-record](replaced-copy-serves-an-aborted-record.md),
   [restart-ends-doubt-of-leap-forward](restart-ends-doubt-of-leap-forward.md),
@@ -170,9 +181,10 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [coordinator-has-not-heard-of-a-closing](coordinator-has-not-heard-of-a-closing.md),
   [copy-lacks-a-marker-that-was-given-up](copy-lacks-a-marker-that-was-given-up.md),
   [copy-of-a-forced-tier-guesses-outcomes](copy-of-a-forced-tier-guesses-outcomes.md),
-  [dead-letter-copies-a-deleted-record](dead-letter-copies-a-deleted-record.md), [dead-letter-is-dated-by-one-clock](dead-letter-is-dated-by-one-clock.md),
-  [delete-all-at-old-leader](delete-all-at-old-leader.md), [deleted-acls-misreported](deleted-acls-misreported.md),
-  [deleted-commits-stay-in-the-copy](deleted-commits-stay-in-the-copy.md),
+  [copy-of-kafka-3-0-joins-two-topics](copy-of-kafka-3-0-joins-two-topics.md), [dead-letter-copies-a-deleted-record](dead-letter-copies-a-deleted-record.md),
+  [dead-letter-is-dated-by-one-clock](dead-letter-is-dated-by-one-clock.md), [delete-all-at-old-leader](delete-all-at-old-leader.md),
+  [deleted-acls-misreported](deleted-acls-misreported.md), [deleted-commits-stay-in-the-copy](deleted-commits-stay-in-the-copy.md),
+  [deleted-promoted-topic-comes-back](deleted-promoted-topic-comes-back.md),
   [deleted-records-return-after-two-overrides](deleted-records-return-after-two-overrides.md), [deleted-yet-confirmed](deleted-yet-confirmed.md),
   [deletion-that-no-replica-reports-is-forgotten](deletion-that-no-replica-reports-is-forgotten.md),
   [deposed-leader-answers-a-session-with-no-news](deposed-leader-answers-a-session-with-no-news.md),
@@ -244,12 +256,14 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [promote-forgets-a-flaw-once-compaction-ends](promote-forgets-a-flaw-once-compaction-ends.md),
   [promote-keeps-a-commit-that-the-source-has-deleted](promote-keeps-a-commit-that-the-source-has-deleted.md),
   [promotion-overlooks-a-first-commit-at-kafka](promotion-overlooks-a-first-commit-at-kafka.md),
+  [promotion-vouches-for-what-the-standby-has-lost](promotion-vouches-for-what-the-standby-has-lost.md),
   [queued-commit-undoes-a-later-transaction](queued-commit-undoes-a-later-transaction.md), [quota-refuses-writes](quota-refuses-writes.md),
   [ready-though-out-of-sync](ready-though-out-of-sync.md), [ready-while-leaving-copy-is-empty](ready-while-leaving-copy-is-empty.md),
   [real-stores-differ](real-stores-differ.md),
   [records-that-are-written-again-lose-their-carriage-returns](records-that-are-written-again-lose-their-carriage-returns.md),
   [recreated-for-producer](recreated-for-producer.md), [redone-write-lets-an-aborted-one-in](redone-write-lets-an-aborted-one-in.md),
   [regrown-partition-inherits-a-commit](regrown-partition-inherits-a-commit.md), [removed-file-raises-alarm](removed-file-raises-alarm.md),
+  [reopened-topic-passes-for-copied](reopened-topic-passes-for-copied.md),
   [repeated-forced-promotion-forgets-its-doubts](repeated-forced-promotion-forgets-its-doubts.md),
   [replay-revives-aborted-records](replay-revives-aborted-records.md), [restart-forgets-damage](restart-forgets-damage.md),
   [restore-claims-an-earlier-backups-commits](restore-claims-an-earlier-backups-commits.md),
@@ -266,6 +280,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [standby-of-version-10-tears-a-transaction-in-silence](standby-of-version-10-tears-a-transaction-in-silence.md),
   [static-member-stays](static-member-stays.md), [status-advises-a-reboot-that-stops-writes](status-advises-a-reboot-that-stops-writes.md),
   [status-hides-a-name-that-a-drained-broker-holds](status-hides-a-name-that-a-drained-broker-holds.md), [status-misjudges-damage](status-misjudges-damage.md),
+  [steady-producers-of-the-brief-are-refused](steady-producers-of-the-brief-are-refused.md),
   [step-back-sends-a-group-to-the-start](step-back-sends-a-group-to-the-start.md),
   [stock-list-misses-groups-in-a-clean-restart](stock-list-misses-groups-in-a-clean-restart.md),
   [trimmed-standby-tells-a-wrong-end-of-the-sources-epoch](trimmed-standby-tells-a-wrong-end-of-the-sources-epoch.md),
@@ -283,6 +298,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [abort-after-a-lost-request-ends-librdkafka](abort-after-a-lost-request-ends-librdkafka.md),
   [abort-of-librdkafka-stalls-the-next-transaction](abort-of-librdkafka-stalls-the-next-transaction.md),
   [arrival-cannot-reach-leader](arrival-cannot-reach-leader.md), [assignments-pass-the-limit-of-groups](assignments-pass-the-limit-of-groups.md),
+  [backlog-becomes-a-storm-of-retries](backlog-becomes-a-storm-of-retries.md),
   [bad-sector-ends-a-broker-after-every-start](bad-sector-ends-a-broker-after-every-start.md), [batch-outlasts-link](batch-outlasts-link.md),
   [blocked-log](blocked-log.md), [busy-partition-hides-a-quiet-ones-end](busy-partition-hides-a-quiet-ones-end.md),
   [clean-stop-lists-no-brokers](clean-stop-lists-no-brokers.md), [colliding-producer-ids](colliding-producer-ids.md),
@@ -301,6 +317,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [emptied-batch-makes-old-kafka-python-throw](emptied-batch-makes-old-kafka-python-throw.md), [far-admin-row-times-out](far-admin-row-times-out.md),
   [few-files](few-files.md), [folder-object-stops-all-emptying](folder-object-stops-all-emptying.md), [follow-after-grow](follow-after-grow.md),
   [follow-recreated](follow-recreated.md), [follower-strands-a-consumer-of-uploaded-records](follower-strands-a-consumer-of-uploaded-records.md),
+  [forced-leader-at-a-standby-bars-its-promotion](forced-leader-at-a-standby-bars-its-promotion.md),
   [full-follower-takes-the-overhang](full-follower-takes-the-overhang.md), [full-reads](full-reads.md),
   [full-store-is-never-emptied-after-a-restart](full-store-is-never-emptied-after-a-restart.md), [full-then-retention](full-then-retention.md),
   [greatest-time-scans-the-store](greatest-time-scans-the-store.md), [half-deaf-voter](half-deaf-voter.md),
@@ -309,7 +326,9 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [hole-before-a-gap-is-mended-for-ever](hole-before-a-gap-is-mended-for-ever.md), [hung-leader-elected-again](hung-leader-elected-again.md),
   [hung-reads-stall-a-comparison](hung-reads-stall-a-comparison.md), [hung-voter-keeps-a-useless-leader](hung-voter-keeps-a-useless-leader.md),
   [idempotent-kafkajs-stands-still](idempotent-kafkajs-stands-still.md), [idle-leader-stays](idle-leader-stays.md),
-  [idle-partition-behind-a-cut-link-fails-every-fetch](idle-partition-behind-a-cut-link-fails-every-fetch.md), [interface-made-anew](interface-made-anew.md),
+  [idle-partition-behind-a-cut-link-fails-every-fetch](idle-partition-behind-a-cut-link-fails-every-fetch.md),
+  [idle-voters-cannot-elect](idle-voters-cannot-elect.md), [interface-made-anew](interface-made-anew.md),
+  [kafka-3-on-zookeeper-cannot-be-mirrored](kafka-3-on-zookeeper-cannot-be-mirrored.md),
   [kafka-go-stops-at-emptied-batches](kafka-go-stops-at-emptied-batches.md),
   [kafkajs-cannot-read-a-whole-partition-without-a-controller](kafkajs-cannot-read-a-whole-partition-without-a-controller.md),
   [kafkajs-is-shut-out-without-a-controller](kafkajs-is-shut-out-without-a-controller.md),
@@ -330,9 +349,9 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [new-leader-of-a-newly-tiered-topic-needs-the-store](new-leader-of-a-newly-tiered-topic-needs-the-store.md),
   [new-producer-waits-for-a-partition-with-nothing-open](new-producer-waits-for-a-partition-with-nothing-open.md),
   [new-topics-stall-a-group-with-patterns](new-topics-stall-a-group-with-patterns.md), [new-voter-is-not-answered](new-voter-is-not-answered.md),
-  [no-start-without-room](no-start-without-room.md), [nobody-fences](nobody-fences.md), [nobody-freezes](nobody-freezes.md),
-  [odd-answer-to-a-deletion-ends-brokers](odd-answer-to-a-deletion-ends-brokers.md), [odd-session-hangs-broker](odd-session-hangs-broker.md),
-  [old-broker-answers-a-detour](old-broker-answers-a-detour.md),
+  [no-controller-unexplained](no-controller-unexplained.md), [no-start-without-room](no-start-without-room.md), [nobody-fences](nobody-fences.md),
+  [nobody-freezes](nobody-freezes.md), [odd-answer-to-a-deletion-ends-brokers](odd-answer-to-a-deletion-ends-brokers.md),
+  [odd-session-hangs-broker](odd-session-hangs-broker.md), [old-broker-answers-a-detour](old-broker-answers-a-detour.md),
   [one-cut-link-holds-readers-past-the-time-out](one-cut-link-holds-readers-past-the-time-out.md),
   [one-cut-link-stops-dead-letters](one-cut-link-stops-dead-letters.md),
   [one-offset-delete-stalls-the-coordinator](one-offset-delete-stalls-the-coordinator.md),
@@ -347,6 +366,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [refused-metadata-ends-a-transactional-kafkajs](refused-metadata-ends-a-transactional-kafkajs.md),
   [reopened-transaction-stops-every-reader](reopened-transaction-stops-every-reader.md), [reset-handshake](reset-handshake.md),
   [restart-fails-the-transaction-after-an-abort](restart-fails-the-transaction-after-an-abort.md),
+  [restarted-broker-is-never-linked](restarted-broker-is-never-linked.md), [resting-follower-keeps-writes-waiting](resting-follower-keeps-writes-waiting.md),
   [retention-starves-compaction](retention-starves-compaction.md), [retry-after-an-earlier-abort-is-refused](retry-after-an-earlier-abort-is-refused.md),
   [returning-leader-refuses-every-batch](returning-leader-refuses-every-batch.md), [routers-address](routers-address.md),
   [seek-of-last-records-fails-beside-retention](seek-of-last-records-fails-beside-retention.md),
@@ -356,8 +376,9 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [slow-consumer-starves](slow-consumer-starves.md), [slow-voters-demote-nobody](slow-voters-demote-nobody.md),
   [spare-member-leaves-a-topic-unread](spare-member-leaves-a-topic-unread.md), [stale-names](stale-names.md),
   [start-on-a-full-disk-crawls](start-on-a-full-disk-crawls.md), [stop-before-the-raise-is-not-believed](stop-before-the-raise-is-not-believed.md),
-  [stop-during-change-of-voters](stop-during-change-of-voters.md), [sync-while-loading](sync-while-loading.md),
-  [thread-limit-ends-the-broker](thread-limit-ends-the-broker.md), [tiering-begins-while-the-store-is-away](tiering-begins-while-the-store-is-away.md),
+  [stop-during-change-of-voters](stop-during-change-of-voters.md), [stuck-io-thread-goes-unnoticed](stuck-io-thread-goes-unnoticed.md),
+  [sync-while-loading](sync-while-loading.md), [thread-limit-ends-the-broker](thread-limit-ends-the-broker.md),
+  [tiering-begins-while-the-store-is-away](tiering-begins-while-the-store-is-away.md),
   [two-cut-off-brokers-keep-their-producers](two-cut-off-brokers-keep-their-producers.md),
   [unfitting-patches-raise-no-alarm](unfitting-patches-raise-no-alarm.md), [unheard-partition-stays-taken](unheard-partition-stays-taken.md),
   [unreadable-checkpoint-copy](unreadable-checkpoint-copy.md), [unreadable-unused-block](unreadable-unused-block.md),
@@ -404,6 +425,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [broker-without-authorities-cannot-use-s3](broker-without-authorities-cannot-use-s3.md), [busy-controller-is-deposed](busy-controller-is-deposed.md),
   [busy-log-starves-scrub](busy-log-starves-scrub.md), [busy-partition-never-catches-up](busy-partition-never-catches-up.md),
   [busy-standby-has-whole-transactions](busy-standby-has-whole-transactions.md), [candidate-helps-its-rival](candidate-helps-its-rival.md),
+  [catching-up-buries-live-writes](catching-up-buries-live-writes.md),
   [clean-stop-is-not-believed-of-a-moved-folder](clean-stop-is-not-believed-of-a-moved-folder.md), [closed-window-resets](closed-window-resets.md),
   [command-config-changes-passwords-that-clients-take](command-config-changes-passwords-that-clients-take.md),
   [commit-stays-torn-below-the-minimum](commit-stays-torn-below-the-minimum.md), [compaction-never-fits](compaction-never-fits.md),
@@ -452,21 +474,22 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [lease-uses-up-the-wait-for-the-disk](lease-uses-up-the-wait-for-the-disk.md), [limping-leader](limping-leader.md),
   [lists-fail-in-a-clean-restart](lists-fail-in-a-clean-restart.md), [locked-status-after-blackout](locked-status-after-blackout.md),
   [login-test-is-weaker](login-test-is-weaker.md), [lone-replica-hides-the-tail](lone-replica-hides-the-tail.md), [long-probation](long-probation.md),
-  [long-silent-voter-cannot-stand-in](long-silent-voter-cannot-stand-in.md), [long-visits-in-a-row](long-visits-in-a-row.md),
-  [mended-damage-goes-untold](mended-damage-goes-untold.md), [mended-damage-is-not-shown](mended-damage-is-not-shown.md),
-  [mirrored-gap-outdates-a-copy](mirrored-gap-outdates-a-copy.md), [mirrored-producer-ids-collide](mirrored-producer-ids-collide.md),
-  [missed-raise-refuses-transactions](missed-raise-refuses-transactions.md), [monitor-makes-a-promotion-refuse](monitor-makes-a-promotion-refuse.md),
-  [monitor-rewinds-a-transactional-member](monitor-rewinds-a-transactional-member.md), [move-ends-below-minimum](move-ends-below-minimum.md),
-  [narrow-link-is-found-late](narrow-link-is-found-late.md), [needed-follower-yet-healthy](needed-follower-yet-healthy.md),
-  [needless-hang-ups](needless-hang-ups.md), [never-catches-up](never-catches-up.md), [newcomer-is-taken-for-a-copy](newcomer-is-taken-for-a-copy.md),
-  [object-alarm-outlasts-short-epochs](object-alarm-outlasts-short-epochs.md), [old-binary-opens-a-raised-folder](old-binary-opens-a-raised-folder.md),
-  [old-handshake-cannot-log-in](old-handshake-cannot-log-in.md), [older-object-keeps-records-before-its-base](older-object-keeps-records-before-its-base.md),
+  [long-silent-voter-cannot-stand-in](long-silent-voter-cannot-stand-in.md), [long-tail-is-not-calm](long-tail-is-not-calm.md),
+  [long-visits-in-a-row](long-visits-in-a-row.md), [mended-damage-goes-untold](mended-damage-goes-untold.md),
+  [mended-damage-is-not-shown](mended-damage-is-not-shown.md), [mirrored-gap-outdates-a-copy](mirrored-gap-outdates-a-copy.md),
+  [mirrored-producer-ids-collide](mirrored-producer-ids-collide.md), [missed-raise-refuses-transactions](missed-raise-refuses-transactions.md),
+  [monitor-makes-a-promotion-refuse](monitor-makes-a-promotion-refuse.md), [monitor-rewinds-a-transactional-member](monitor-rewinds-a-transactional-member.md),
+  [move-ends-below-minimum](move-ends-below-minimum.md), [narrow-link-is-found-late](narrow-link-is-found-late.md),
+  [needed-follower-yet-healthy](needed-follower-yet-healthy.md), [needless-hang-ups](needless-hang-ups.md), [never-catches-up](never-catches-up.md),
+  [newcomer-is-taken-for-a-copy](newcomer-is-taken-for-a-copy.md), [object-alarm-outlasts-short-epochs](object-alarm-outlasts-short-epochs.md),
+  [old-binary-opens-a-raised-folder](old-binary-opens-a-raised-folder.md), [old-handshake-cannot-log-in](old-handshake-cannot-log-in.md),
+  [older-object-keeps-records-before-its-base](older-object-keeps-records-before-its-base.md),
   [open-transaction-stops-a-second-standby](open-transaction-stops-a-second-standby.md), [overloaded-proxy](overloaded-proxy.md),
   [oversized-record-stalls-its-producer](oversized-record-stalls-its-producer.md), [pattern-dialect](pattern-dialect.md),
   [pauses-put-off-the-rebuild](pauses-put-off-the-rebuild.md), [pinned-id-dead-end](pinned-id-dead-end.md), [placement-leaves-a-gap](placement-leaves-a-gap.md),
   [promise-beyond-the-end](promise-beyond-the-end.md), [proxy-needs-dns](proxy-needs-dns.md), [proxy-reload](proxy-reload.md),
   [quick-guessing](quick-guessing.md), [quiet-batches-pin-whole-frames](quiet-batches-pin-whole-frames.md),
-  [quiet-topic-outstays-segment-ms](quiet-topic-outstays-segment-ms.md),
+  [quiet-producer-dies-at-a-new-replica](quiet-producer-dies-at-a-new-replica.md), [quiet-topic-outstays-segment-ms](quiet-topic-outstays-segment-ms.md),
   [quota-of-a-crowd-holds-back-another-client](quota-of-a-crowd-holds-back-another-client.md), [rare-hiccups](rare-hiccups.md),
   [reassignment-undone](reassignment-undone.md), [record-deleted-before-its-upload-is-never-erased](record-deleted-before-its-upload-is-never-erased.md),
   [recovery-from-before-the-upgrade-is-told-no-deed](recovery-from-before-the-upgrade-is-told-no-deed.md),
@@ -486,7 +509,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [short-lines-too-large](short-lines-too-large.md), [slow-and-lossy-leader](slow-and-lossy-leader.md),
   [slow-broker-fails-readiness](slow-broker-fails-readiness.md), [slow-network-drops-followers](slow-network-drops-followers.md),
   [slower-disk-carousel](slower-disk-carousel.md), [slower-disk-then-blackout](slower-disk-then-blackout.md),
-  [small-mismatches-with-kafka](small-mismatches-with-kafka.md),
+  [small-mismatches-with-kafka](small-mismatches-with-kafka.md), [stall-of-two-seconds-demotes](stall-of-two-seconds-demotes.md),
+  [stalled-controller-outlasts-idle-voters](stalled-controller-outlasts-idle-voters.md),
   [standby-beside-long-transactions-gets-no-backup](standby-beside-long-transactions-gets-no-backup.md), [start-blames-the-write](start-blames-the-write.md),
   [starved-controller](starved-controller.md), [sticky-librdkafka-cannot-change-protocol](sticky-librdkafka-cannot-change-protocol.md),
   [stopped-brokers-fast-clocks-refuse-certificates](stopped-brokers-fast-clocks-refuse-certificates.md), [take-over-declined](take-over-declined.md),
@@ -535,22 +559,15 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [refused-voter-cannot-stand-in](refused-voter-cannot-stand-in.md), [two-of-three-return-in-vain](two-of-three-return-in-vain.md),
   [wiped-plus-dead-stops](wiped-plus-dead-stops.md).
 
-## There was no time for these (98)
+## There was no time for these (76)
 
-- **Lost data:** [another-kafka-brokers-retention-empties-the-copy](another-kafka-brokers-retention-empties-the-copy.md),
-  [backup-prunes-the-last-copy-of-given-up-records](backup-prunes-the-last-copy-of-given-up-records.md),
+- **Lost data:** [backup-prunes-the-last-copy-of-given-up-records](backup-prunes-the-last-copy-of-given-up-records.md),
   [claim-accepts-a-garbled-copy](claim-accepts-a-garbled-copy.md),
-  [clone-on-the-same-machines-deletes-production-objects](clone-on-the-same-machines-deletes-production-objects.md),
+  [clean-restarts-give-up-jobs-of-several-leaders](clean-restarts-give-up-jobs-of-several-leaders.md),
   [clone-with-its-memory-is-the-original](clone-with-its-memory-is-the-original.md),
   [given-up-change-undoes-a-later-one](given-up-change-undoes-a-later-one.md),
   [join-through-a-balancer-forks-the-cluster](join-through-a-balancer-forks-the-cluster.md),
-  [kafka-without-topic-ids-is-promoted-empty](kafka-without-topic-ids-is-promoted-empty.md),
-  [mirror-drains-its-stage-over-a-hole](mirror-drains-its-stage-over-a-hole.md), [overlapping-backups-leave-none](overlapping-backups-leave-none.md),
-  [planned-promotion-expires-what-a-group-has-yet-to-read](planned-promotion-expires-what-a-group-has-yet-to-read.md),
   [position-without-an-epoch-skips-new-records](position-without-an-epoch-skips-new-records.md),
-  [quiet-producer-loses-confirmed-records](quiet-producer-loses-confirmed-records.md),
-  [recovered-sources-old-retention-empties-the-standby](recovered-sources-old-retention-empties-the-standby.md),
-  [rehearsed-topic-passes-for-whole](rehearsed-topic-passes-for-whole.md),
   [restart-ages-records-after-an-unsteady-clock](restart-ages-records-after-an-unsteady-clock.md),
   [reverted-machine-stays-trusted](reverted-machine-stays-trusted.md), [rollback-unseen](rollback-unseen.md),
   [stock-client-repeats-a-deletion-unnoticed](stock-client-repeats-a-deletion-unnoticed.md),
@@ -558,7 +575,6 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [voters-go-back-beside-one-dead-machine](voters-go-back-beside-one-dead-machine.md).
 - **Wrong answers:** [backup-amid-a-move-raises-the-replication-factor](backup-amid-a-move-raises-the-replication-factor.md),
   [can-stop-page-says-yes-after-another-broker-has-stopped](can-stop-page-says-yes-after-another-broker-has-stopped.md),
-  [copy-of-kafka-3-0-joins-two-topics](copy-of-kafka-3-0-joins-two-topics.md), [deleted-promoted-topic-comes-back](deleted-promoted-topic-comes-back.md),
   [deleted-topic-rewinds-groups-of-later-topics](deleted-topic-rewinds-groups-of-later-topics.md),
   [first-transaction-stops-a-far-standby](first-transaction-stops-a-far-standby.md),
   [forced-leader-commits-an-aborted-record](forced-leader-commits-an-aborted-record.md),
@@ -568,29 +584,22 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [kafka-python-lists-no-groups-of-a-broker-that-is-back](kafka-python-lists-no-groups-of-a-broker-that-is-back.md),
   [librdkafka-lists-some-groups-without-an-error](librdkafka-lists-some-groups-without-an-error.md),
   [losses-read-calls-sound-records-damaged](losses-read-calls-sound-records-damaged.md), [new-epoch-stores-twice](new-epoch-stores-twice.md),
-  [no-alert-fires-when-every-pod-is-gone](no-alert-fires-when-every-pod-is-gone.md),
-  [promotion-vouches-for-what-the-standby-has-lost](promotion-vouches-for-what-the-standby-has-lost.md),
-  [renamed-sarama-passes-for-kafkajs](renamed-sarama-passes-for-kafkajs.md), [reopened-topic-passes-for-copied](reopened-topic-passes-for-copied.md),
-  [steady-producers-of-the-brief-are-refused](steady-producers-of-the-brief-are-refused.md),
+  [no-alert-fires-when-every-pod-is-gone](no-alert-fires-when-every-pod-is-gone.md), [renamed-sarama-passes-for-kafkajs](renamed-sarama-passes-for-kafkajs.md),
+  [reset-at-a-late-coordinator-is-cut-back](reset-at-a-late-coordinator-is-cut-back.md),
   [timed-out-commit-of-librdkafka-undoes-a-later-one](timed-out-commit-of-librdkafka-undoes-a-later-one.md),
   [unmet-drill-passes-for-a-forgotten-past](unmet-drill-passes-for-a-forgotten-past.md).
 - **Crashes and hangs:** [another-applications-group-stops-cuts](another-applications-group-stops-cuts.md),
-  [backlog-becomes-a-storm-of-retries](backlog-becomes-a-storm-of-retries.md),
   [backup-never-ends-while-topics-are-deleted](backup-never-ends-while-topics-are-deleted.md),
   [broken-upgrade-spreads-to-a-broker-that-crashes](broken-upgrade-spreads-to-a-broker-that-crashes.md),
   [broker-exits-for-lost-decisions](broker-exits-for-lost-decisions.md),
   [cut-off-leader-with-a-longer-log-is-elected-again](cut-off-leader-with-a-longer-log-is-elected-again.md),
   [deleted-segments-wait-for-a-checkpoint-without-room](deleted-segments-wait-for-a-checkpoint-without-room.md),
   [deleted-topic-stops-a-group-after-the-move](deleted-topic-stops-a-group-after-the-move.md),
-  [forced-leader-at-a-standby-bars-its-promotion](forced-leader-at-a-standby-bars-its-promotion.md),
   [helm-rollback-stops-brokers-that-were-not-drained](helm-rollback-stops-brokers-that-were-not-drained.md),
-  [hung-follower-beside-a-restarted-leader](hung-follower-beside-a-restarted-leader.md), [idle-voters-cannot-elect](idle-voters-cannot-elect.md),
-  [kafka-3-on-zookeeper-cannot-be-mirrored](kafka-3-on-zookeeper-cannot-be-mirrored.md),
+  [hung-follower-beside-a-restarted-leader](hung-follower-beside-a-restarted-leader.md),
   [kafkajs-with-repeated-records-stands-still](kafkajs-with-repeated-records-stands-still.md), [leader-must-compact-first](leader-must-compact-first.md),
   [many-producers-stop-a-standbys-cuts](many-producers-stop-a-standbys-cuts.md), [many-topics-put-off-the-first-cut](many-topics-put-off-the-first-cut.md),
-  [moved-coordinator-strands-librdkafka](moved-coordinator-strands-librdkafka.md), [no-controller-unexplained](no-controller-unexplained.md),
-  [probe-ends-consumers-of-kafkajs](probe-ends-consumers-of-kafkajs.md), [restarted-broker-is-never-linked](restarted-broker-is-never-linked.md),
-  [resting-follower-keeps-writes-waiting](resting-follower-keeps-writes-waiting.md),
+  [moved-coordinator-strands-librdkafka](moved-coordinator-strands-librdkafka.md), [probe-ends-consumers-of-kafkajs](probe-ends-consumers-of-kafkajs.md),
   [restore-cannot-go-on-beside-a-topic-that-it-let-be-made](restore-cannot-go-on-beside-a-topic-that-it-let-be-made.md),
   [restore-ends-a-quiet-idempotent-producer](restore-ends-a-quiet-idempotent-producer.md),
   [restore-of-a-tiered-topic-fills-the-disks](restore-of-a-tiered-topic-fills-the-disks.md),
@@ -598,23 +607,20 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [source-that-commits-by-interval-never-commits](source-that-commits-by-interval-never-commits.md),
   [static-member-and-rebalance-wait-for-each-other](static-member-and-rebalance-wait-for-each-other.md),
   [static-member-that-restarts-amid-a-handover-orphans-partitions](static-member-that-restarts-amid-a-handover-orphans-partitions.md),
-  [stuck-io-thread-goes-unnoticed](stuck-io-thread-goes-unnoticed.md), [stuck-thread-cannot-refuse](stuck-thread-cannot-refuse.md),
-  [transactional-producer-hangs-behind-proxies](transactional-producer-hangs-behind-proxies.md).
+  [stuck-thread-cannot-refuse](stuck-thread-cannot-refuse.md), [transactional-producer-hangs-behind-proxies](transactional-producer-hangs-behind-proxies.md).
 - **Other broken promises:** [answered-deletion-bars-the-next](answered-deletion-bars-the-next.md), [broken-hook-stops-brokers](broken-hook-stops-brokers.md),
-  [catching-up-buries-live-writes](catching-up-buries-live-writes.md),
   [clocks-that-were-always-behind-refuse-right-timestamps](clocks-that-were-always-behind-refuse-right-timestamps.md),
   [cut-off-broker-fails-new-producers-of-franz-go](cut-off-broker-fails-new-producers-of-franz-go.md),
   [deleted-topic-keeps-its-room-behind-one-small-segment](deleted-topic-keeps-its-room-behind-one-small-segment.md),
   [demoted-leader-returns-beside-a-fenced-follower](demoted-leader-returns-beside-a-fenced-follower.md),
-  [erasure-misses-its-deadline-among-many-logs](erasure-misses-its-deadline-among-many-logs.md), [frozen-rack-loses-leaders](frozen-rack-loses-leaders.md),
+  [erasure-misses-its-deadline-among-many-logs](erasure-misses-its-deadline-among-many-logs.md),
+  [follower-stays-out-while-links-are-full](follower-stays-out-while-links-are-full.md), [frozen-rack-loses-leaders](frozen-rack-loses-leaders.md),
   [innocent-connections-are-closed](innocent-connections-are-closed.md), [kafkajs-reads-across-racks](kafkajs-reads-across-racks.md),
-  [long-tail-is-not-calm](long-tail-is-not-calm.md), [newcomer-waits-behind-a-flood](newcomer-waits-behind-a-flood.md),
-  [quiet-producer-dies-at-a-new-replica](quiet-producer-dies-at-a-new-replica.md),
+  [large-batches-outlast-narrow-links](large-batches-outlast-narrow-links.md), [newcomer-waits-behind-a-flood](newcomer-waits-behind-a-flood.md),
   [refused-first-batch-is-forgotten-in-a-restart](refused-first-batch-is-forgotten-in-a-restart.md),
   [restless-producer-of-kafka-stops-cuts](restless-producer-of-kafka-stops-cuts.md),
   [restore-beside-a-stopped-broker-keeps-one-replica](restore-beside-a-stopped-broker-keeps-one-replica.md),
-  [slow-journal-costs-a-follower-its-place](slow-journal-costs-a-follower-its-place.md), [stall-of-two-seconds-demotes](stall-of-two-seconds-demotes.md),
-  [stock-clients-wait-a-minute](stock-clients-wait-a-minute.md),
+  [slow-journal-costs-a-follower-its-place](slow-journal-costs-a-follower-its-place.md), [stock-clients-wait-a-minute](stock-clients-wait-a-minute.md),
   [topic-replicas-pins-two-replicas-to-one-rack](topic-replicas-pins-two-replicas-to-one-rack.md),
   [topic-replicas-takes-back-a-leave-to-stop](topic-replicas-takes-back-a-leave-to-stop.md), [upload-outlasts-its-topic](upload-outlasts-its-topic.md).
 

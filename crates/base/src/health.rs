@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{BrokerId, Incarnation, Stall};
+use crate::{BrokerId, Incarnation, RoundTrip, Stall};
 
 /// A broker that finds nothing late sends none.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -16,7 +16,7 @@ pub struct HealthReport {
     pub serial: u64,
     /// The worst of its own late work.
     pub stall: Option<Stall>,
-    /// For so much of a second, costly requests of clients have kept its data thread.
+    /// For so much of a second, costly requests of clients have kept its data thread, or their writes have filled its link.
     pub kept_busy: Option<Duration>,
     /// A partition that it leads has for seconds acknowledged no write, because all were overdue.
     pub fails_writes: bool,
@@ -39,6 +39,16 @@ pub struct PeerHealth {
     pub are_most_queued: bool,
     /// It has for seconds had no working link to these.
     pub lost: Vec<BrokerId>,
+}
+
+impl PeerHealth {
+    /// Drops what the network alone can explain. If the link of the broker that has measured that is slow, every peer seems so to
+    /// it. So its own lateness is excused only where others take as long as usual too.
+    pub fn excuse(&mut self, round_trip: RoundTrip, measured_by: BrokerId) {
+        self.late.retain(|&LatePeer { id, lag, .. }| {
+            lag.took > round_trip.longest || id == measured_by && lag.others_took < round_trip.usual
+        });
+    }
 }
 
 /// A peer that confirms writes much later than the others do.

@@ -3,6 +3,7 @@
 
 mod active_controller;
 mod addresses;
+mod backlog;
 mod chronicle;
 mod clock;
 mod detour;
@@ -23,7 +24,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use shoal_api::Troubles;
-use shoal_base::{BrokerId, ClusterId, Moment, Now, PeerHealth, Sender, Stall, Work, earliest};
+use shoal_base::{
+    BrokerId, ClusterId, Moment, Now, PeerHealth, RoundTrip, Sender, Stall, Work, earliest, mark,
+};
 use shoal_controller::obstacle_to_raise;
 use shoal_disk::Disk;
 use shoal_membership::{self as membership, Membership, Way};
@@ -34,6 +37,7 @@ use shoal_status::Sample;
 use self::active_controller::ActiveController;
 use self::addresses::Addresses;
 pub use self::addresses::{ADDRESS_JOB_LIMIT, ADDRESS_LEASE, AddressAction, AddressJob, MOST_ADDRESS_JOBS};
+use self::backlog::Backlog;
 use self::clock::Clock;
 use self::detour::Detour;
 use self::envelope::{ForwardedRequest, Letter};
@@ -96,6 +100,7 @@ pub struct ControlPlane {
     forwarded_requests: ForwardedRequests,
     revocations: Revocations,
     detour: Detour,
+    backlog: Backlog<(Sender, Letter)>,
     clock: Clock,
     age: AgeClock,
     /// Whether the data plane has had its first image.
@@ -105,6 +110,8 @@ pub struct ControlPlane {
     /// What membership and the data plane were last told.
     roster: (Vec<BrokerId>, Option<BrokerId>),
     status: QuorumStatus,
+    /// As of the last health check.
+    round_trip: RoundTrip,
     complain_at: Option<Moment>,
     next_word_of_copies: Moment,
     polled_at: Moment,
@@ -146,10 +153,12 @@ impl ControlPlane {
             forwarded_requests: ForwardedRequests::default(),
             revocations: Revocations::default(),
             detour: Detour::default(),
+            backlog: Backlog::default(),
             clock: Clock::default(),
             serving: false,
             roster: (Vec::new(), None),
             status: QuorumStatus::default(),
+            round_trip: RoundTrip::default(),
             complain_at: None,
             next_word_of_copies: now.at,
             polled_at: now.at,
@@ -174,6 +183,11 @@ impl ControlPlane {
 
     pub fn status(&self) -> &QuorumStatus {
         &self.status
+    }
+
+    /// For the driver's own waits for peers.
+    pub fn round_trip(&self) -> RoundTrip {
+        self.round_trip
     }
 
     /// Costs no more than a few clones, whatever the cluster's size.
@@ -230,6 +244,7 @@ impl ControlPlane {
         if is_health_check_due || self.membership.has_news_of_clocks() {
             self.compare_clocks(now);
         }
+        self.spread_round_trip(now.at, is_health_check_due);
         if is_health_check_due {
             self.begin_health_check(now.at);
             self.report_refusals(now);
@@ -240,6 +255,10 @@ impl ControlPlane {
         let stall = self.stall(now.at);
         self.membership.set_stall(stall);
         self.report_health(now, PeerHealth::default());
+
+        while let Some((from, letter)) = self.backlog.take() {
+            self.handle_letter(now, from, self.cluster(), letter);
+        }
 
         // Evidence, election, verdict and commit follow each other without a turn of the driver between.
         self.stirred = true;
@@ -272,12 +291,14 @@ impl ControlPlane {
             self.outputs.push(ControlOutput::HangUp);
         }
         self.complain_if_waiting(now.at);
+        self.backlog.end_turn();
         outputs.append(&mut self.outputs);
     }
 
     pub fn deadline(&self) -> Option<Moment> {
         earliest([
             self.quorum.deadline(),
+            self.backlog.deadline(),
             self.quorum.cluster().and_then(|_| self.membership.deadline()),
             self.active_controller
                 .as_ref()
@@ -289,6 +310,17 @@ impl ControlPlane {
             self.revocations.deadline(),
             Some(self.vitals.deadline(self.polled_at)),
         ])
+    }
+
+    fn spread_round_trip(&mut self, now: Moment, is_health_check_due: bool) {
+        let pinged = self.roster.0.iter().copied().filter(|&id| self.membership.has_heard(now, id));
+        self.quorum.set_network(self.membership.round_trip_of_votes(), pinged);
+        let round_trip = self.membership.round_trip();
+        if is_health_check_due && std::mem::replace(&mut self.round_trip, round_trip) != round_trip {
+            mark!("node: a slow network stretches the waits for peers", if !round_trip.longest.is_zero());
+            self.vitals.round_trip = round_trip;
+            self.outputs.push(ControlOutput::Data(ToData::RoundTrip(round_trip)));
+        }
     }
 
     /// A controller that spends long on a large decision must not take that for a stall of its data thread, and resign.
@@ -441,6 +473,10 @@ impl ControlPlane {
                     self.quorum.handle_lost(now, broker);
                     self.stirred = true;
                 }
+                membership::Output::Overdue(broker) => {
+                    self.quorum.handle_overdue(now, broker);
+                    self.stirred = true;
+                }
                 membership::Output::NewerIndex { index, at } => {
                     self.vitals.handle_newer_index(now.at, index);
                     self.quorum.handle_newer_index(now, index, at);
@@ -541,6 +577,7 @@ impl ControlPlane {
         if self.membership.doubts_a_rack() {
             active_controller.expect_verdict(now, self.quorum.image());
         }
+        active_controller.controller.handle_stalls(now, self.membership.last_stalls(now.at));
         let could_propose = self.quorum.can_propose();
         let read_indexes = active_controller
             .read_indexes
@@ -567,7 +604,9 @@ impl ControlPlane {
     fn ask(&mut self, now: Now, request: Request) {
         let controller = self.quorum.controller();
         // A broker that hears of no controller may be the only one that does not, and the voters may still hear it.
-        if controller.is_none_or(|controller| controller != self.me && self.detour.is_needed(now.at)) {
+        if controller
+            .is_none_or(|controller| controller != self.me && self.detour.is_needed(now.at, self.round_trip))
+        {
             let is_other = |&id: &_| Some(id) != controller.map(|it| it.id) && id != self.me.id;
             let others = self.quorum.voters().into_iter().filter(is_other);
             let addresses = others.filter_map(|id| Some(self.image().broker(id)?.registration.peer_address));

@@ -42,17 +42,24 @@ pub enum Fed {
 }
 
 impl Leader {
-    /// Sends a lagging follower its next piece of the log.
-    pub fn feed(&mut self, cx: &mut Context, to: BrokerId, max_bytes: usize, least_hurry: Hurry) -> Fed {
+    /// Sends a lagging follower its next piece of the log, in which each batch counts for `overhead` beyond its bytes.
+    pub fn feed(
+        &mut self,
+        cx: &mut Context,
+        to: BrokerId,
+        (max_bytes, overhead): (usize, usize),
+        least_hurry: Hurry,
+    ) -> Fed {
         if !self.go_on_matching(cx, to) {
             return Fed::Loading;
         }
-        let (id, epoch_start) = (self.id, self.epoch_start);
+        let (id, epoch_start, is_needed) = (self.id, self.epoch_start, !self.followers.can_take_writes());
         let Some(follower) = self.follower(to) else { return Fed::Nothing };
         if follower.running_transfer().is_some() {
             return Fed::Nothing;
         }
-        let (hurry, is_far_behind) = (follower.hurry(), follower.is_worth_a_transfer(cx));
+        let hurry = if is_needed && !follower.arriving { Hurry::Urgent } else { follower.hurry() };
+        let is_far_behind = follower.is_worth_a_transfer(cx);
         let log = cx.log(id);
         let (end, high_watermark) = (if follower.is_full { epoch_start } else { log.end() }, log.committed());
         let purged = follower.purged();
@@ -72,7 +79,7 @@ impl Leader {
         if hurry < least_hurry {
             return Fed::Later(hurry);
         }
-        let batches = match cx.disk.store.read_with_overhead(id, *sent, end, max_bytes, BATCH_OVERHEAD) {
+        let batches = match cx.disk.store.read_with_overhead(id, *sent, end, max_bytes, overhead) {
             Lookup::Found(batches) => batches,
             Lookup::Loading => return Fed::Loading,
             Lookup::Damaged => {
@@ -96,6 +103,9 @@ impl Leader {
             peer.send_batch(cx.now.at, *session, high_watermark, batch);
             (*sent, *told) = (batch.header().end_offset(), high_watermark);
         }
+        let bytes = batches.iter().map(|batch| batch.len()).sum();
+        let paid = follower.unsent.min(bytes as u64);
+        (follower.unsent, peer.dues.unsent) = (follower.unsent - paid, peer.dues.unsent.saturating_sub(paid));
         tell_transactions(cx, to, *session, from..*sent);
         if batches.iter().any(|it| it.header().is_thinned()) {
             tell_checksums(cx, to, *session, from..*sent);
@@ -103,7 +113,6 @@ impl Leader {
         if let Some(peer) = cx.broker.links.peer(to).filter(|_| *sent >= epoch_start) {
             peer.ask_to_confirm(cx.now.at, *session, *sent);
         }
-        let bytes = batches.iter().map(|batch| batch.len()).sum();
         let more = *sent < end && !batches.is_empty();
         if follower.is_full && !more {
             follower.feed = Feed::Ended { session: *session, sent: *sent, told: *told };
@@ -150,6 +159,16 @@ impl Leader {
     /// Whether producers are waiting for this follower.
     pub fn awaits(&self, broker: BrokerId) -> bool {
         self.writes.are_waiting() && self.followers.iter().any(|it| it.broker == broker && it.counts())
+    }
+
+    /// Writes are refused until one of those that are behind has caught up, so none of them waits for a pace or a rest.
+    pub(super) fn hurry_laggards(&self, cx: &mut Context) {
+        let end = cx.log(self.id).end();
+        for follower in
+            self.followers.iter().filter(|it| matches!(it.feed, Feed::Streaming { sent, .. } if sent < end))
+        {
+            cx.broker.links.peer(follower.broker).into_iter().for_each(|peer| peer.fall_behind(self.id));
+        }
     }
 
     pub fn feed_the_stranded(&mut self, cx: &mut Context) {

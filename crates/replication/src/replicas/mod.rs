@@ -126,6 +126,10 @@ impl Replicas {
         }
     }
 
+    pub fn handle_round_trip(&mut self, round_trip: shoal_base::RoundTrip) {
+        self.cx.clock.round_trip = round_trip;
+    }
+
     /// To be called about twice a second, with what the brokers' clocks say together.
     pub fn handle_date(&mut self, date: Date) {
         self.cx.disk.store.set_date(date);
@@ -224,6 +228,7 @@ impl Replicas {
         self.send_questions();
         outputs.extend(self.take_owed_compactions().map(Output::Ask));
         outputs.extend(self.jobs.drain(..).map(Output::Disk));
+        self.cx.broker.links.exchange_dues(now.at);
         self.cx.broker.links.flush(outputs);
         if self.review_at.is_none() && self.needs_review() {
             self.review_at = Some(self.cx.seat.next_beat(now.at, REVIEW));
