@@ -26,15 +26,25 @@ pub struct DeadLetter {
 
 impl Sim {
     pub async fn configure_group(&self, group: &str, configs: &[(&str, String)]) {
-        let request = of(|it: &mut IncrementalAlterConfigsRequest| {
+        self.insist(&Self::group_configs(group, configs), 1, |answer| answer.responses[0].error_code == 0)
+            .await;
+    }
+
+    /// Through this broker, since the one that answers has the change by then.
+    pub async fn configure_group_at(&self, at: BrokerId, group: &str, configs: &[(&str, String)]) {
+        let answer = self.connect(at).call(&Self::group_configs(group, configs), 1, secs(3)).await;
+        assert_eq!(answer.expect("the broker is well").responses[0].error_code, 0);
+    }
+
+    fn group_configs(group: &str, configs: &[(&str, String)]) -> IncrementalAlterConfigsRequest {
+        of(|it: &mut IncrementalAlterConfigsRequest| {
             let resource = add(&mut it.resources);
             (resource.resource_type, resource.resource_name) = (GROUP_RESOURCE, text(group));
             for (name, value) in configs {
                 let config = add(&mut resource.configs);
                 (config.name, config.value) = (text(name), Some(text(value)));
             }
-        });
-        self.insist(&request, 1, |answer| answer.responses[0].error_code == 0).await;
+        })
     }
 
     /// The start offset and the lag wherever the group has read.

@@ -12,7 +12,7 @@ async fn want_letters(sim: &Sim, group: &ShareGroup) {
         ("errors.deadletterqueue.topic.name", "dlq".into()),
         ("errors.deadletterqueue.copy.record.enable", "true".into()),
     ];
-    sim.configure_group(&group.name, &configs).await;
+    sim.configure_group_at(B, &group.name, &configs).await;
 }
 
 async fn holding_all(sim: &Sim, group: &std::rc::Rc<ShareGroup>) -> ShareSession {
@@ -67,8 +67,8 @@ fn a_leader_that_lacks_the_newest_configs_drops_no_letter() {
         let mut session = holding_all(sim, &group).await;
         sim.delay_metadata(A, secs(1));
         want_letters(sim, &group).await;
-        reject_all(&mut session).await;
         assert_eq!(sim.image_of(A).unwrap().group_config(&group.name).dead_letter_topic, None);
+        reject_all(&mut session).await;
         await_letters(sim, &letters).await;
     });
 }

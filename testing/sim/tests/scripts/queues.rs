@@ -363,7 +363,7 @@ fn a_limit_that_changes_under_a_delivery_gives_up_nothing_early() {
     apart(async |sim| {
         let Queue { group, .. } = queue(sim, &[A, B, C]).await;
         let set_limit = async |it: &str| {
-            sim.configure_group(&group.name, &[("share.delivery.count.limit", it.into())]).await
+            sim.configure_group_at(B, &group.name, &[("share.delivery.count.limit", it.into())]).await
         };
         let mut session = sim.share_session(&group, "m", A);
         for number in [1, 2] {
