@@ -3,7 +3,7 @@
 Each has a file that tells how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. A bug's kind is (A) lost data, (B) a wrong answer,
 (C) a crash or hang, (D) a security hole, or (E) another broken promise. What is left of each is under [Known issues](../../docs/known-issues.md).
 
-## Fixed (769)
+## Fixed (772)
 
 - **Lost data:** [a-seed-outvotes-a-survivor](a-seed-outvotes-a-survivor.md), [abandoned-request](abandoned-request.md),
   [apply-deletes-records-that-the-file-keeps](apply-deletes-records-that-the-file-keeps.md),
@@ -54,6 +54,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [given-up-change-behind-a-backlog](given-up-change-behind-a-backlog.md),
   [given-up-deletion-beside-a-held-creation](given-up-deletion-beside-a-held-creation.md), [given-up-group-deletion](given-up-group-deletion.md),
   [group-that-moves-without-a-mirror-loses-its-place](group-that-moves-without-a-mirror-loses-its-place.md), [healthy-from-the-past](healthy-from-the-past.md),
+  [join-through-a-balancer-forks-the-cluster](join-through-a-balancer-forks-the-cluster.md),
   [kafkajs-with-new-connections-loses-records](kafkajs-with-new-connections-loses-records.md),
   [keep-deletes-the-newer-of-two-backups](keep-deletes-the-newer-of-two-backups.md), [killed-in-recovery](killed-in-recovery.md),
   [lagging-follower-of-kafka-hides-confirmed-output](lagging-follower-of-kafka-hides-confirmed-output.md),
@@ -105,6 +106,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [remade-output-makes-a-commit-safe](remade-output-makes-a-commit-safe.md), [reminder-makes-kafkajs-lose-records](reminder-makes-kafkajs-lose-records.md),
   [repeated-command-shortens-a-later-retention](repeated-command-shortens-a-later-retention.md),
   [replaced-copy-serves-an-aborted-record](replaced-copy-serves-an-aborted-record.md),
+  [restart-ages-records-after-an-unsteady-clock](restart-ages-records-after-an-unsteady-clock.md),
   [restart-ends-doubt-of-leap-forward](restart-ends-doubt-of-leap-forward.md),
   [restore-drops-a-released-groups-commit](restore-drops-a-released-groups-commit.md), [restore-drops-held-input](restore-drops-held-input.md),
   [restore-in-place-keeps-a-commit-past-the-end](restore-in-place-keeps-a-commit-past-the-end.md),
@@ -204,7 +206,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [late-writes-outlast-their-leader](late-writes-outlast-their-leader.md),
   [leader-without-the-listener-is-described](leader-without-the-listener-is-described.md), [lease-outlasts-a-suspension](lease-outlasts-a-suspension.md),
   [librdkafkas-aborted-write-joins-the-next-transaction](librdkafkas-aborted-write-joins-the-next-transaction.md), [long-key-refused](long-key-refused.md),
-  [loss-alarm-comes-after-the-disk-is-well](loss-alarm-comes-after-the-disk-is-well.md), [lost-assignment](lost-assignment.md),
+  [loss-alarm-comes-after-the-disk-is-well](loss-alarm-comes-after-the-disk-is-well.md),
+  [losses-read-calls-sound-records-damaged](losses-read-calls-sound-records-damaged.md), [lost-assignment](lost-assignment.md),
   [lost-file-shows-a-hidden-batch](lost-file-shows-a-hidden-batch.md), [made-up-tombstone-tears-a-transaction](made-up-tombstone-tears-a-transaction.md),
   [maintenance-gives-leave-that-it-should-refuse](maintenance-gives-leave-that-it-should-refuse.md),
   [mirror-drops-share-groups-in-silence](mirror-drops-share-groups-in-silence.md),
@@ -512,7 +515,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [refused-voter-cannot-stand-in](refused-voter-cannot-stand-in.md), [two-of-three-return-in-vain](two-of-three-return-in-vain.md),
   [wiped-plus-dead-stops](wiped-plus-dead-stops.md).
 
-## There was no time for these (115)
+## There was no time for these (112)
 
 - **Lost data:** [another-kafka-brokers-retention-empties-the-copy](another-kafka-brokers-retention-empties-the-copy.md),
   [backup-prunes-the-last-copy-of-given-up-records](backup-prunes-the-last-copy-of-given-up-records.md),
@@ -521,16 +524,13 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [clone-with-its-memory-is-the-original](clone-with-its-memory-is-the-original.md),
   [given-up-change-undoes-a-later-one](given-up-change-undoes-a-later-one.md),
   [given-up-reset-of-a-share-group-undoes-a-later-one](given-up-reset-of-a-share-group-undoes-a-later-one.md),
-  [join-through-a-balancer-forks-the-cluster](join-through-a-balancer-forks-the-cluster.md),
   [kafka-without-topic-ids-is-promoted-empty](kafka-without-topic-ids-is-promoted-empty.md),
   [mirror-drains-its-stage-over-a-hole](mirror-drains-its-stage-over-a-hole.md), [overlapping-backups-leave-none](overlapping-backups-leave-none.md),
   [planned-promotion-expires-what-a-group-has-yet-to-read](planned-promotion-expires-what-a-group-has-yet-to-read.md),
   [position-without-an-epoch-skips-new-records](position-without-an-epoch-skips-new-records.md),
   [recovered-sources-old-retention-empties-the-standby](recovered-sources-old-retention-empties-the-standby.md),
-  [rehearsed-topic-passes-for-whole](rehearsed-topic-passes-for-whole.md),
-  [restart-ages-records-after-an-unsteady-clock](restart-ages-records-after-an-unsteady-clock.md),
-  [reverted-machine-stays-trusted](reverted-machine-stays-trusted.md), [rollback-unseen](rollback-unseen.md),
-  [share-group-skips-new-records-of-a-tiered-topic](share-group-skips-new-records-of-a-tiered-topic.md),
+  [rehearsed-topic-passes-for-whole](rehearsed-topic-passes-for-whole.md), [reverted-machine-stays-trusted](reverted-machine-stays-trusted.md),
+  [rollback-unseen](rollback-unseen.md), [share-group-skips-new-records-of-a-tiered-topic](share-group-skips-new-records-of-a-tiered-topic.md),
   [stalled-leader-drops-a-dead-letter](stalled-leader-drops-a-dead-letter.md),
   [stock-client-repeats-a-deletion-unnoticed](stock-client-repeats-a-deletion-unnoticed.md),
   [store-on-record-is-removed-all-the-same](store-on-record-is-removed-all-the-same.md), [unseen-damage-is-a-second-disk](unseen-damage-is-a-second-disk.md),
@@ -549,8 +549,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [kafka-python-describes-a-topic-without-its-configs](kafka-python-describes-a-topic-without-its-configs.md),
   [kafka-python-lists-no-groups-of-a-broker-that-is-back](kafka-python-lists-no-groups-of-a-broker-that-is-back.md),
   [lag-leaves-out-an-added-partition](lag-leaves-out-an-added-partition.md),
-  [librdkafka-lists-some-groups-without-an-error](librdkafka-lists-some-groups-without-an-error.md),
-  [losses-read-calls-sound-records-damaged](losses-read-calls-sound-records-damaged.md), [new-epoch-stores-twice](new-epoch-stores-twice.md),
+  [librdkafka-lists-some-groups-without-an-error](librdkafka-lists-some-groups-without-an-error.md), [new-epoch-stores-twice](new-epoch-stores-twice.md),
   [no-alert-fires-when-every-pod-is-gone](no-alert-fires-when-every-pod-is-gone.md),
   [promotion-vouches-for-what-the-standby-has-lost](promotion-vouches-for-what-the-standby-has-lost.md),
   [renamed-sarama-passes-for-kafkajs](renamed-sarama-passes-for-kafkajs.md), [reopened-topic-passes-for-copied](reopened-topic-passes-for-copied.md),

@@ -16,4 +16,5 @@
 
 **The cause,** by reading. `markers::append_lacking` lets any later marker close what is open.
 
-**A fix to try.** First settle whatever was open at an override's epoch.
+**A fix to try.** First settle whatever was open at an override's epoch. But a log knows only the number of its producer's last marker, so to abort all that is older than the override would also drop a confirmed commit whose records are all there.
+The coordinator could keep the number of the producer's last abort, and send it with markers and permits. Only what may be that old need then be aborted.

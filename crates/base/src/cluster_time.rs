@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::Now;
+use crate::{Moment, Now};
 
 /// A date that has not been renewed for this long rests on our own clock, and no longer counts as agreed.
 const AGREEMENT_LASTS: Duration = Duration::from_secs(3);
@@ -112,6 +112,16 @@ impl Timekeeper {
         self.uncounted_ms.set(0);
     }
 
+    /// How far the uptime is behind the monotonic clock, as of the date. Only the difference between two keepers means anything.
+    pub fn lag_ms(&self) -> Option<i64> {
+        Some((self.date.as_ref()?.as_of.at - Moment::START).as_millis() as i64 - self.uptime_ms)
+    }
+
+    /// To be called after [`Self::set_date`]. The uptime stands still until it lags this much, or until the next date.
+    pub fn fall_back_to(&mut self, lag_ms: i64) {
+        self.uncounted_ms.set(self.lag_ms().map_or(0, |own| (lag_ms - own).max(0)));
+    }
+
     pub fn uptime_ms(&self) -> u64 {
         self.uptime_ms.cast_unsigned()
     }
@@ -175,7 +185,6 @@ impl Timekeeper {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Moment;
 
     const WEEK_MS: i64 = 7 * 24 * 60 * 60 * 1000;
 

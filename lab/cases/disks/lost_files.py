@@ -9,7 +9,7 @@ from support.rig import FAULT, case
 from support.stock_clients import servers
 
 
-@case(fails="of an undamaged file")
+@case
 def losses_read_calls_sound_records_damaged(cluster):
     """P41. A partition's first records go to a bundle, and its later ones to its own file. Both checkpoints are damaged."""
     cluster.grow(1), cluster.create("t", "--partitions 300")

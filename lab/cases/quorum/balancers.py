@@ -11,7 +11,7 @@ from support.requests import put
 from support.rig import FAULT, ask, case, host
 
 
-@case(fails="Broker 1 alone confirmed 50 more")
+@case
 def join_through_a_balancer_forks_the_cluster(cluster):
     """--join is one virtual address. After a blackout the first broker starts first, on an early snapshot. The control lists the brokers."""
     rule = f"add rule ip lb out ip daddr {host(100)} dnat to {host(1)}"

@@ -14,7 +14,7 @@ def earliest(topic, partition=0, broker=1):
     return None if error else offset
 
 
-@case(fails="a record was deleted")
+@case
 def restart_ages_records_after_an_unsteady_clock(cluster):
     """The wall clock dips by an hour now and then while one decider is busy. Later a backfill arrives, and the broker restarts."""
     cluster.environment["SHOAL_DECIDERS"] = "2"  # the default, with four cores or more

@@ -160,7 +160,7 @@ impl Member {
     pub fn handle_namesake(&mut self, from: Sender, body: &Body) -> Result<(), String> {
         if from.address == self.me.address {
             if let Body::RollCall { dialed, .. } = body {
-                self.handle_present(from, *dialed, News::default());
+                self.handle_own_roll_call(from, *dialed);
             }
             return Ok(());
         }

@@ -8,7 +8,7 @@
 
 use std::collections::BTreeSet;
 use std::mem;
-use std::net::SocketAddr;
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 
 use shoal_base::{Sender, mark};
 use shoal_metadata::Delta;
@@ -112,6 +112,15 @@ impl Member {
         mark!("quorum: a lone voter hears that its disk is old", if knows_more);
         if !knows_more {
             self.present.extend([dialed].into_iter().chain(self.state.address_of(from.id)));
+        }
+    }
+
+    /// The address may be a load balancer's, by which others have joined since. Our own answer does for it only if somebody
+    /// else is called too.
+    pub(super) fn handle_own_roll_call(&mut self, from: Sender, dialed: SocketAddr) {
+        let is_localhost = dialed.ip() == Ipv4Addr::LOCALHOST || dialed.ip() == Ipv6Addr::LOCALHOST;
+        if is_localhost || self.known().any(|it| it != dialed) {
+            self.handle_present(from, dialed, News::default());
         }
     }
 

@@ -46,6 +46,8 @@ pub struct Machine {
     lost_power: bool,
     pub join: Vec<usize>,
     pub calls_itself_by_alias: bool,
+    /// Its whole join list is a load balancer's address, which leads back to it.
+    pub joins_by_balancer: bool,
     /// Another machine whose broker id it was given by mistake.
     pub twin_of: Option<usize>,
     pub pinned: Option<ClusterId>,
@@ -159,7 +161,10 @@ impl World {
         let (now, machine) = (self.time(), &mut self.machines[n]);
         let dialed =
             |&it: &usize| if it == n && machine.calls_itself_by_alias { alias(it) } else { address(it) };
-        let join = machine.join.iter().map(dialed).collect();
+        let join = match machine.joins_by_balancer {
+            true => vec![SocketAddr::from(([10, 0, 0, 100], alias(n).port()))],
+            false => machine.join.iter().map(dialed).collect(),
+        };
         let (pinned, take_over, seed) = (machine.pinned, machine.take_over, self.rng.random());
         let config = Config {
             me,

@@ -321,6 +321,13 @@ impl Piece {
         bytes.clear();
         self.put_entries(bytes);
         let file = disk.open(&self.file.log_name()).map_err(Trouble::Passing)?;
+        // Its first piece lies in a bundle, and only the preamble lets the file be read by itself.
+        if let Some(key) = self.file.key.filter(|_| self.position > 0)
+            && file.size().map_err(Trouble::Passing)? == 0
+        {
+            let preamble = Preamble { key, position: self.file.first_position() };
+            file.write_at(0, &preamble.to_bytes()).map_err(Trouble::of_write)?;
+        }
         when.write(&*file, self.position, bytes)?;
         bytes.clear();
         let position = self.put_points(bytes);

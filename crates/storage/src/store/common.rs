@@ -141,6 +141,8 @@ pub(super) struct State {
     pub set_aside: Files,
     /// The keeper's word on the oldest deletion whose records some file may still hold.
     pub unerased_since_ms: Option<u64>,
+    /// The greatest [lag](shoal_base::Timekeeper::lag_ms) of any store's uptime.
+    pub uptime_lag_ms: i64,
     pub members: Vec<Member>,
     total: Amounts,
     /// For each chore, the stores that have asked for it. The first has it.
@@ -186,6 +188,7 @@ impl Common {
             majority: Majority::default(),
             set_aside,
             unerased_since_ms: None,
+            uptime_lag_ms: i64::MIN,
             members: vec![Member::default()],
             total: Amounts::default(),
             queues: Default::default(),

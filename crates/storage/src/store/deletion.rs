@@ -16,6 +16,10 @@ impl Store {
         self.sweep.touched |=
             date.agreed != expected.agreed || date.unix_ms.abs_diff(expected.unix_ms) > JUMP_MS;
         self.timekeeper.set_date(date);
+        // A start gives every store the greatest uptime, so none may get ahead of one that has seen the wall clock dip.
+        let mut state = self.seat.lock();
+        state.uptime_lag_ms = state.uptime_lag_ms.max(self.timekeeper.lag_ms().expect("it has a date"));
+        self.timekeeper.fall_back_to(state.uptime_lag_ms);
     }
 
     /// The log's source has stored its records for so long. A crash may forget this of those that the log already holds.

@@ -176,3 +176,23 @@ fn empty_bundles(rig: &mut Rig) {
     rig.store.remove(partition(0));
     rig.wait(60);
 }
+
+/// `journal/bugs/losses-read-calls-sound-records-damaged.md`
+#[test]
+fn a_file_whose_first_piece_lies_in_a_bundle_can_be_read_by_itself() {
+    let (mut rig, _) = written(Version::V12, 1);
+    let has_file =
+        |index| rig.segment_files().iter().any(|it| it.0.starts_with(&format!("{}-", partition(index))));
+    let id = partition((0..LOGS).find(|&index| !has_file(index)).unwrap());
+    for offset in 1..200 {
+        rig.store.append(rig.now, id, NewBatch::wrap(&[7; 100], 1, 0, None).place(offset, LeaderEpoch(0)));
+        rig.settle();
+    }
+    let (name, size) =
+        rig.segment_files().into_iter().find(|it| it.0.starts_with(&format!("{id}-"))).unwrap();
+    let mut bytes = vec![0; size as usize];
+    rig.disk.open_existing(&name).unwrap().read_at(0, &mut bytes).unwrap();
+    let salvage = lost::records_in(&name, &bytes);
+    assert!(salvage.batches.first().is_some_and(|it| it.batch.header().base_offset() > 0));
+    assert!(!salvage.has_damage && salvage.batches.iter().all(|it| it.is_verified));
+}

@@ -3,15 +3,17 @@
 use std::collections::BTreeSet;
 use std::io;
 use std::ops::Range;
+use std::time::Duration;
 
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
-use shoal_base::{Batch, BrokerId, NewBatch};
+use shoal_base::{Batch, BrokerId, NewBatch, Now};
 use shoal_disk::{BLOCK, Disk, MemoryDisk};
 use shoal_storage::{Identity, Limits, Store, lost};
 
 use crate::faults::{for_seeds, scripted};
-use crate::rig::{P, Rig, keep_all};
+use crate::folder::DEALS;
+use crate::rig::{P, Rig, keep_all, partition};
 use crate::twin::observe;
 
 /// A store on a disk that has an id. Each of its batches is a frame of one block.
@@ -434,4 +436,20 @@ fn a_follower_that_has_missed_a_raise_marks_its_folder_with_the_first_transactio
     rig.store.set_version(shoal_base::Version::V9);
     rig.fill(1);
     assert!(is_marked(&rig));
+}
+
+/// `journal/bugs/restart-ages-records-after-an-unsteady-clock.md`
+#[test]
+fn a_start_ages_no_log_of_a_store_that_alone_has_seen_the_wall_clock_dip() {
+    DEALS.set(&[(2, 0)]);
+    let mut rig = Rig::new(keep_all());
+    let (busy, idle) = (partition(0), partition(1));
+    for _ in 0..60 {
+        rig.poll();
+        let dipped = Now { at: rig.now.at + Duration::from_millis(900), unix_ms: 0 };
+        rig.store.of(busy).timekeeper().time(dipped);
+        rig.tick(Duration::from_secs(1));
+    }
+    let [busy, idle] = [busy, idle].map(|id| rig.store.of(id).timekeeper().uptime_ms());
+    assert!(idle <= busy + 1000, "a start would give both {idle} ms, where one has {busy}");
 }
