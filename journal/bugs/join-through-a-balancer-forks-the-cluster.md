@@ -8,7 +8,7 @@
 
 **The cause.** A lone voter whose disk may be old calls every address that it knows. The virtual one led back to it, and it took its own answer for that address's.
 
-**The fix.** Its own answer counts only if it calls some other address too, or if the address is localhost's.
+**The fix.** Its own answer counts only if it calls some other address too, if the address is localhost's, or after a verified restart. Without the last, it waited after every clean stop.
 
 **The tests.** `the_only_voter_does_not_take_its_own_answer_for_that_of_all_behind_a_balancer`, and the case `join-through-a-balancer-forks-the-cluster`.
 

@@ -62,7 +62,7 @@ impl Consensus {
         if id == self.me.id { Some(&self.past) } else { self.peers.get(&id).map(|peer| &peer.past) }
     }
 
-    pub(super) fn is_verified_restart(&self, id: BrokerId) -> bool {
+    pub fn is_verified_restart(&self, id: BrokerId) -> bool {
         let runs = self.runs_at_end.as_ref().filter(|(end, _)| *end == self.log().end());
         self.past_of(id)
             .zip(runs)

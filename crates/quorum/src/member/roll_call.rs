@@ -116,10 +116,13 @@ impl Member {
     }
 
     /// The address may be a load balancer's, by which others have joined since. Our own answer does for it only if somebody
-    /// else is called too.
+    /// else is called too, or if our machine shows that the disk is not old.
     pub(super) fn handle_own_roll_call(&mut self, from: Sender, dialed: SocketAddr) {
         let is_localhost = dialed.ip() == Ipv4Addr::LOCALHOST || dialed.ip() == Ipv6Addr::LOCALHOST;
-        if is_localhost || self.known().any(|it| it != dialed) {
+        if is_localhost
+            || self.consensus.is_verified_restart(self.me.id)
+            || self.known().any(|it| it != dialed)
+        {
             self.handle_present(from, dialed, News::default());
         }
     }

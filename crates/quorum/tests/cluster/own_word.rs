@@ -438,13 +438,15 @@ fn a_take_over_is_not_called_off_by_the_heartbeat_of_an_earlier_term() {
 /// `journal/bugs/join-through-a-balancer-forks-the-cluster.md`
 #[test]
 fn the_only_voter_does_not_take_its_own_answer_for_that_of_all_behind_a_balancer() {
-    for by_balancer in [false, true] {
+    for (by_balancer, has_rebooted) in [(false, true), (true, false), (true, true)] {
         let mut world = World::formed(1, 1, 0);
-        world.cut_power(0);
+        world.has_sync_watermarks = !has_rebooted;
+        world.crash(0);
         (world.machines[0].calls_itself_by_alias, world.machines[0].joins_by_balancer) = (true, by_balancer);
         world.start(0);
         world.run(ms(10_000));
-        assert_eq!(world.leader().is_none(), by_balancer);
-        assert!(!by_balancer || world.quorum(0).waiting_for().unwrap().contains("10.0.0.100"));
+        let waits = by_balancer && has_rebooted;
+        assert_eq!(world.leader().is_none(), waits);
+        assert!(!waits || world.quorum(0).waiting_for().unwrap().contains("10.0.0.100"));
     }
 }
