@@ -182,6 +182,8 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [maintenance](maintenance.md): the controller's leave to stop, and a third replica by a move.
 - [security](security.md): TLS, logins and rights, kept off the data thread where they are slow.
 - [share-groups](share-groups.md): a leader keeps the locks, the group's coordinator the progress, and a tenure fences the two.
+- [last-deliveries](last-deliveries.md): records that have failed go in ever smaller company, and a last delivery in none.
+- [owed-letters](owed-letters.md): a death is saved first, judged after a read index, and remembered by the coordinator.
 - [scheduler](scheduler.md): one part without I/O decides whose request is next, and the simulator floods it.
 - [fairness](fairness.md): a flood waits in its own sockets, light producers pass it, and quotas slow the greedy.
 - [request-costs](request-costs.md): time is measured and charged to a user, and memory is counted where it is kept.
@@ -222,6 +224,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [containers](containers.md): the Compose file and the StatefulSet, tried without a container runtime.
 - [helm-chart](helm-chart.md): the image, the guard, and a Service for each broker, tried on a real Kubernetes.
 - [safe-plans](safe-plans.md): the order and the fence by which `shoal apply` may be cut short or raced.
+- [check-of-safe-commands](check-of-safe-commands.md): an independent check of that, and of the tests that changed with cluster version 13.
 - [operator-commands](operator-commands.md): moving replicas, a cluster in a file, and Kafka's properties.
 - [check-of-transactions-and-tiers](check-of-transactions-and-tiers.md): the audit with transactions, an object store and an upgrade, and what it found.
 - [check-of-the-standby-and-hang-ups](check-of-the-standby-and-hang-ups.md): an independent check of late syncs, of logins without a controller, and of hang-ups, which slow a producer that is over its quota.
@@ -233,6 +236,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [check-of-clients-0.5.0](check-of-clients-0.5.0.md), [check-of-tools-0.5.0](check-of-tools-0.5.0.md): the second independent check of 0.5.0.
 - [check-of-0.5.0](check-of-0.5.0.md): the audit and the records of clients after the last fixes, and many logs through power cuts on full disks.
 - [check-of-tools-0.5.0](check-of-tools-0.5.0.md): an independent one of backups, restores, tiered storage, upgrades and maintenance.
+- [check-of-the-core-0.5.0](check-of-the-core-0.5.0.md): a second check of the core, with days that pass, and three bugs of producers that a log does not know.
 - [load-generator](load-generator.md): thousands of producers, with every record checked.
 - [harder-target](harder-target.md): one command for dense brokers in three zones, and what its runs showed.
 - [independent-check](independent-check.md): real clients under random faults, the duplicates that only they showed, and a deadlock in librdkafka.

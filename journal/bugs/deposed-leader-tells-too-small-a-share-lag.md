@@ -1,19 +1,16 @@
 # deposed-leader-tells-too-small-a-share-lag
 
-**Status:** open, no time. **Kind:** B.
-
-**Feature:** consuming. **Title:** A deposed leader tells too small a lag.
-
-**What is left:** While a partition moves, a former leader with late metadata can tell a share group's lag as too small.
-
-**Met:** in one fault.
-
-**Test:** `deposed-leader-tells-too-small-a-share-lag`.
+**Status:** fixed. **Kind:** B.
 
 **Found by:** an independent check of 0.5.0.
 
 **How it showed.** It told a lag of 0 for about 6 s, while 100 acknowledged records waited. It breaks P16, Q20.
 
-**The cause,** by reading. `tell_extents` skips the read barrier.
+**The cause.** `tell_extents` skips the read barrier.
 
-**A fix to try.** Let `offsets_for` demand proof of a pass.
+**The fix.** Share groups take a log's end only from `ReplicaHandle::current_offsets`, which needs the request's arrival and passes the barrier itself. A partition that has not passed in 600 ms has no lag.
+The unguarded call is now `peek_offsets`, and only a fetch uses it. `leading` still shows a high watermark without the barrier.
+
+**The tests.** On real processes, `deposed-leader-tells-too-small-a-share-lag`. The script `a_deposed_leader_tells_no_lag` and the case failed without the fix.
+
+**The cost.** A lag takes one more round trip among the replicas.

@@ -64,7 +64,7 @@ def unless_others_go_on(cluster, request):
     return gap > 2 and f"no write to another topic was answered for {gap} s; the events: {news[:3]}"
 
 
-@case(fails="no write to another topic")
+@case
 def dead_letters_stall_their_broker(cluster):
     """One request rejects 120 compressed records of 60 MB, whose batches take 250 KB in all. In the control letters copy nothing."""
     cluster.grow(3), place(cluster, "t", [1, 2, 3]), place(cluster, "other", [1, 2, 3])
@@ -76,7 +76,7 @@ def dead_letters_stall_their_broker(cluster):
     return unless_others_go_on(cluster, lambda: fetch(240))
 
 
-@case(fails="no write to another topic")
+@case
 def share_fetch_of_compacted_batches_stalls_its_broker(cluster):
     """One ShareFetch reads 150 compressed batches of 60 MB that compaction has thinned. In the control the topic is not compacted."""
     cluster.grow(3), place(cluster, "t", [1, 2, 3]), place(cluster, "other", [1, 2, 3]), configure_group(cluster)
@@ -96,7 +96,7 @@ def is_thinned():
     return ask(1, 1, 4, request).take(f"{4 + 4 + 3 + 4 + 4 + 2 + 8 + 8 + 4 + 4 + 57}xi") == 1
 
 
-@case(fails="no write to another topic|was answered with")
+@case
 def share_session_of_unknown_partitions_stalls_its_broker(cluster):
     """A client adds partitions that do not exist to its session, 4,000 at a time, and then fetches. In the control it adds them once."""
     cluster.grow(3), place(cluster, "other", [1, 2, 3])

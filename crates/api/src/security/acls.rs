@@ -61,7 +61,7 @@ impl Handler for CreateAclsRequest {
     }
 
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
-        let planned = Planned::read(call.replicas.image(), &self.unknown_tagged_fields);
+        let planned = Planned::read(call.replicas.image(), &call.to.rights, &self.unknown_tagged_fields);
         // A mirror copies the source's ACLs as they are, also those that do nothing there.
         let is_copied = self.unknown_tagged_fields.contains_key(&MIRROR_TAG);
         let step = |asked| {
@@ -86,7 +86,7 @@ impl Handler for DeleteAclsRequest {
     }
 
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
-        let planned = Planned::read(call.replicas.image(), &self.unknown_tagged_fields);
+        let planned = Planned::read(call.replicas.image(), &call.to.rights, &self.unknown_tagged_fields);
         let most_filters = MOST_TRIES.div_ceil(call.replicas.image().access().acls().count().max(1));
         let filters = Vec::from_iter(self.filters.iter().enumerate().map(|(position, asked)| {
             enforced(api).and(planned.clone())?;

@@ -9,6 +9,7 @@ use shoal_metadata::GroupConfig;
 use shoal_partitions::{Extent, FetchPosition, Pick, Read, Reader, ReplicaHandle, Serving, code_of};
 use shoal_records::Records;
 
+use super::inflation::Inflater;
 use super::window::{Offer, SessionId, Window, length};
 use super::{Delivery, Fetch, isolation};
 
@@ -29,16 +30,28 @@ pub enum Supply {
 /// What an answer still has room for.
 pub struct Budget {
     left: Fetch,
-    is_untouched: bool,
+    /// The records that it has.
+    taken: u64,
+    /// Of those, even if a batch is cut for it.
+    most: u64,
+    /// The last delivery that it is, if it is one.
+    pub last_delivery: Option<(PartitionId, Offset)>,
 }
 
 impl Budget {
     pub fn of(fetch: Fetch) -> Self {
-        Self { left: fetch, is_untouched: true }
+        Self { left: fetch, taken: 0, most: u64::MAX, last_delivery: None }
     }
 
     pub fn is_spent(&self) -> bool {
         self.left.max_records == 0
+    }
+
+    /// The answer may have so many records in all.
+    fn limit(&mut self, most: u64) {
+        let rest = most.saturating_sub(self.taken);
+        self.left.max_records = self.left.max_records.min(rest);
+        self.most = self.most.min(most);
     }
 
     /// Ends the answer, with a batch that it has begun too.
@@ -58,6 +71,7 @@ pub struct Taking<'a> {
     /// Of a record, lately. It keeps a read near what is wanted.
     pub record_bytes: &'a mut usize,
     pub budget: &'a mut Budget,
+    pub inflater: Inflater<'a>,
     pub delivery: Delivery,
 }
 
@@ -97,7 +111,15 @@ impl Taking<'_> {
                 self.window.pass(at..readable.min(offered.end));
             }
             for batch in span.into_batches() {
-                if !self.take_from(&batch, &mut at) {
+                if self.budget.is_spent() {
+                    break;
+                }
+                let stretches = match at < batch.header().end_offset() {
+                    true => stretches_of_records(&batch, &mut self.inflater),
+                    false => Poll::Ready(Vec::new()),
+                };
+                let Poll::Ready(stretches) = stretches else { return Ok(Supply::Stalled) };
+                if !self.take_from(&batch, &stretches, &mut at) {
                     break;
                 }
             }
@@ -114,9 +136,8 @@ impl Taking<'_> {
     }
 
     /// No record from `at` on lies before the batch. Returns whether all that it has on offer was taken.
-    fn take_from(&mut self, batch: &Batch, at: &mut Offset) -> bool {
+    fn take_from(&mut self, batch: &Batch, stretches: &[Range<Offset>], at: &mut Offset) -> bool {
         let header = batch.header();
-        let stretches = if *at < header.end_offset() { stretches_of_records(batch) } else { Vec::new() };
         loop {
             let offer = self.window.offer(*at, self.config);
             *at = offer.offsets.start;
@@ -138,17 +159,17 @@ impl Taking<'_> {
     fn promise(
         &mut self,
         batch: &Batch,
-        Offer { offsets, deliveries, goes_alone }: Offer,
+        Offer { offsets, deliveries, most_together }: Offer,
         until: Offset,
     ) -> bool {
         let (header, room, left) = (batch.header(), self.room_for(&offsets), self.budget.left);
         let is_included =
             self.delivery.batches.last().is_some_and(|it| it.header().end_offset() == header.end_offset());
-        let is_first = self.budget.is_untouched;
-        let count = match length(&(offsets.start..offsets.end.min(until))) {
+        let (is_first, is_last) = (self.budget.taken == 0, most_together == 1);
+        let company = most_together.min(self.budget.most).saturating_sub(self.budget.taken);
+        let count = match length(&(offsets.start..offsets.end.min(until))).min(company) {
             _ if left.max_records == 0 && (left.is_exact || !is_included) => 0,
-            _ if !is_first && (goes_alone || !is_included && batch.len() > left.max_bytes) => 0,
-            _ if goes_alone => 1,
+            _ if !is_first && !is_included && batch.len() > left.max_bytes => 0,
             all if left.is_exact => all.min(left.max_records).min(room),
             // Its rest would have to be sent again.
             all if all > room && !is_first => 0,
@@ -161,7 +182,7 @@ impl Taking<'_> {
             return false;
         }
         let promised = offsets.start..offsets.start + count as i64;
-        self.window.promise(promised.clone(), self.session);
+        self.window.promise(promised.clone(), self.session, is_last);
         match self.delivery.locked.last_mut() {
             Some((last, number)) if (last.end, *number) == (promised.start, deliveries + 1) => {
                 last.end = promised.end
@@ -173,21 +194,22 @@ impl Taking<'_> {
             self.budget.left.max_bytes = left.max_bytes.saturating_sub(batch.len());
             *self.record_bytes = batch.len().div_ceil(header.record_count() as usize);
         }
-        (self.budget.left.max_records, self.budget.is_untouched) =
-            (left.max_records.saturating_sub(count), false);
-        if goes_alone {
+        self.budget.left.max_records = left.max_records.saturating_sub(count);
+        self.budget.taken += count;
+        self.budget.limit(most_together);
+        if is_last {
             mark!("shares: a last delivery goes alone");
-            self.budget.close();
+            self.budget.last_delivery = Some((self.id, offsets.start));
         }
         true
     }
 }
 
 /// Only these are locked. Librdkafka acknowledges nothing of a response whose locked offsets compaction has all removed.
-fn stretches_of_records(batch: &Batch) -> Vec<Range<Offset>> {
+fn stretches_of_records(batch: &Batch, inflater: &mut Inflater) -> Poll<Vec<Range<Offset>>> {
     let (header, whole) = (batch.header(), batch.header().base_offset()..batch.header().end_offset());
-    let search = || {
-        let (mut records, mut stretches) = (Records::of_stored(batch).ok()?, Vec::<Range<Offset>>::new());
+    let search = |records: &mut Records| {
+        let mut stretches = Vec::<Range<Offset>>::new();
         while let Some(record) = records.next_record().ok()? {
             match stretches.last_mut().filter(|last| last.end == record.offset) {
                 Some(last) => last.end += 1,
@@ -197,10 +219,8 @@ fn stretches_of_records(batch: &Batch) -> Vec<Range<Offset>> {
         Some(stretches)
     };
     match header.record_count() {
-        _ if header.is_control() => Vec::new(),
-        0 => Vec::new(),
-        count => {
-            (count as u64 != length(&whole)).then(search).flatten().unwrap_or_else(|| Vec::from([whole]))
-        }
+        count if count == 0 || header.is_control() => Poll::Ready(Vec::new()),
+        count if count as u64 == length(&whole) => Poll::Ready(Vec::from([whole])),
+        _ => inflater.read(batch, search).map(|found| found.flatten().unwrap_or_else(|| Vec::from([whole]))),
     }
 }
