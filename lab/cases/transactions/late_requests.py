@@ -1,7 +1,6 @@
 """Writes and ends that their producer has given up, and that arrive in its next transaction."""
 
 import re
-import shutil
 import subprocess
 import sys
 import time
@@ -12,10 +11,11 @@ from shoal_rig.codec import TRANSACTIONAL, about, batch_of, blob, pack, string
 from shoal_rig.network import Switch, tunnel
 from shoal_rig.shell import sh, until
 from support.groups import coordinator
-from support.paths import STOCK_PROGRAMS, TARGET, TRANSACTION_PROGRAMS
+from support.paths import TARGET, TRANSACTION_PROGRAMS
 from support.placement import place
 from support.proxy import spawn
 from support.rig import FAULT, case, connect, frame, host
+from support.steps import older_sarama, stepped
 from support.stock_clients import build_go, servers
 
 
@@ -71,34 +71,9 @@ def sarama(cluster):
     return [build_go(cluster, (TRANSACTION_PROGRAMS / "steps.go").read_text())]
 
 
-def older_sarama(cluster):
-    """Release 1.45, which has no handshake."""
-    shutil.copy(TRANSACTION_PROGRAMS / "steps.go", source := cluster.folder / "main.go")
-    program = cluster.folder / "steps"
-    subprocess.run(["go", "build", "-o", program, source], cwd=STOCK_PROGRAMS / "traced", check=True)
-    return [program]
-
-
 def kafka_python():
     assert (library := TARGET / "kafka-python-3").is_dir(), "run `cargo xtask fetch` first"
     return ["env", f"PYTHONPATH={library}", sys.executable, TRANSACTION_PROGRAMS / "steps.py"]
-
-
-def stepped(cluster, command, seed, first=()):
-    """Starts a producer, and gives a function for its steps. Its coordinator is broker 2, and broker 1 leads t and u."""
-    place(cluster, "t", [1, 2, 3]), place(cluster, "u", [1, 2, 3])
-    name = next(it for it in map("p{}".format, range(99)) if coordinator(cluster, it, 1) == 2)
-    line = [*command, seed, name]
-    log = (cluster.folder / "client.log").open("w")
-    program = subprocess.Popen(line, text=True, stdin=-1, stdout=-1, stderr=log)
-
-    def steps(*lines, may_fail=False):
-        answers = [print(it, file=program.stdin, flush=True) or program.stdout.readline().strip() for it in lines]
-        assert may_fail or set(answers) == {"ok"}, f"{lines} give {answers}"
-        return answers[-1]
-
-    steps(*first, "begin", "send t first", "outcome", "commit")
-    return steps
 
 
 def far_clients(cluster, round_trip_ms=10):
