@@ -1,17 +1,19 @@
 # renamed-sarama-passes-for-kafkajs
 
-**Status:** open, no time. **Kind:** B.
+**Status:** open, tried. **Kind:** B.
 
-**Feature:** transactions. **Title:** An aborted write of an older Sarama can still be committed.
+**Feature:** transactions. **Title:** With a second fault, a late request of Sarama can still count.
 
-**What is left:** Sarama without its handshake, with a client id and a `Producer.Timeout` of its own, passes for KafkaJS. Its late write can then join its next transaction. Keep one of the two defaults, or use Sarama 1.62.
+**What is left:** A late write of Sarama can be committed with its next transaction, if the partition's leader then changes before that writes there. Without its handshake and under a client id of its own, a late end through a proxy also counts while it has no connection to its coordinator. Make a new producer after a time-out.
 
-**Met:** in one fault.
+**Met:** in rare faults.
 
-**Test:** `a_write_with_the_bytes_of_kafkajs_must_come_again_too`.
+**Test:** `a_watched_producer_cannot_go_on_at_another_leader`, `a_late_end_in_the_version_of_kafkajs_does_nothing_though_its_producer_has_no_connection`.
 
 **Found by:** the fix of [saramas-aborted-write-is-committed](saramas-aborted-write-is-committed.md). It was not shown on real processes.
 
-**The cause.** KafkaJS is not asked to repeat its first write after an abort, since [its retry can leave records out](kafkajs-skips-records.md). Nothing else in the request tells the two clients apart.
+**The cause.** Only a leader's memory has [the watch](../repeats-as-proof.md) on a write that was not asked for again. And such a Sarama ends a transaction with the bytes of KafkaJS, which repeats no end.
 
-**A fix to try.** Ask KafkaJS too, once its retries are safe.
+**What failed.** Commit 0df3700cb refused more. That [failed most transactions of Sarama 1.45 after an abort](older-sarama-fails-its-transaction-after-an-abort.md), [lost records of KafkaJS](kafkajs-with-saramas-time-out-commits-a-part.md), and [failed its commits](kafkajs-cannot-commit-after-its-second-reconnection.md).
+
+**A fix to try.** Have a new leader watch too, once KafkaJS can be told from Sarama. It would fail Sarama's transaction after an abort at each change of leader.

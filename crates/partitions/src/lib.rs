@@ -38,7 +38,8 @@ pub use driver::Partitions;
 pub use feed::{Asks, Pushes, Subscriber, Ticket, Views, Woken};
 pub use lookups::{Answer, Found, Lookup, Producer, Question, Start, Wanted};
 pub use messages::{
-    ConnectionId, Copies, Evidence, ExplicitFlow, Gap, Message, OwedKey, Reply, Transaction, Write,
+    AfterAbort, ConnectionId, Copies, Evidence, ExplicitFlow, Gap, Message, OwedKey, Reply, Transaction,
+    Write,
 };
 pub use reads::{Extent, FetchPosition, Leadership, Serving};
 pub use rejection::{EVICTED_MESSAGE, GAP_MESSAGE, Rejection, code_of};

@@ -139,12 +139,24 @@ pub struct ExplicitFlow {
     pub opened: Moment,
     /// The client may abort with a write in doubt and keep its epoch, so some of its retries must wait.
     pub may_reuse_sequences: bool,
-    /// The client may go on to the next sequence after an abort, so the log would take a late batch for its next.
-    pub must_repeat_after_abort: bool,
+    pub after_abort: AfterAbort,
     /// The client may send only some of its retries at a time.
     pub retries_in_rounds: bool,
     /// Present if the batch must not overtake one that its client was told to send again.
     pub owed: Option<OwedKey>,
+}
+
+/// How a producer's first batch after an abort is told from a late one of the aborted transaction.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum AfterAbort {
+    /// It is refused once.
+    Repeat,
+    /// Likewise if none of that transaction's batches has come. Otherwise as [`Self::Watch`].
+    RepeatIfNoneCame,
+    /// It is stored. If it was late, its client has left that connection, and will bring a new batch over another. That is refused.
+    Watch,
+    /// Its client would use a late one's sequence again, and the log refuses one of the two.
+    BySequence,
 }
 
 /// A hash of a producer and of its client's name for a partition, since a broker may refuse one that it does not know yet.

@@ -24,6 +24,11 @@ impl Rejection {
         ErrorCode::NotEnoughReplicas,
         "This batch may be a late one of the transaction that was aborted. Send it again.",
     );
+    /// On this one, clients abort.
+    pub(crate) const MAY_FOLLOW_ABORTED: Self = Self::new(
+        ErrorCode::UnknownProducerId,
+        "The batch before this one may be a late one of an aborted transaction. Abort this one, and do it again.",
+    );
     /// The connection is closed in place of an answer.
     pub(crate) const LEFT_CONNECTION: Self =
         Self::new(ErrorCode::NetworkException, "its producer has gone on over a newer connection");

@@ -2,16 +2,16 @@
 
 use rustc_hash::FxHashMap;
 use shoal_base::{
-    About, BatchHeader, Decider, NewBatch, Now, PartitionId, ProducerEpoch, Sequence, mark, prefetch_value,
+    About, BatchHeader, Decider, NewBatch, Now, PartitionId, ProducerEpoch, Sequence, prefetch_value,
 };
 use shoal_replication::{Leading, Replicas, SequenceHint, Waiter};
-use shoal_storage::{LastMarker, Log, SequenceCheck};
+use shoal_storage::{Log, SequenceCheck};
 
 use crate::deciders::Deciders;
-use crate::transactions::{Owed, Participant, Retry};
+use crate::transactions::{Owed, Participant, Retry, abort_before};
 use crate::{
-    ConnectionId, Copies, ExplicitFlow, Gap, OwedKey, Rejection, ReplicaHandle, Replies, Reply, Transaction,
-    Write,
+    AfterAbort, ConnectionId, Copies, ExplicitFlow, Gap, OwedKey, Rejection, ReplicaHandle, Replies, Reply,
+    Transaction, Write,
 };
 
 /// Of a batch. The processor streams the rest of a longer one by itself.
@@ -129,15 +129,12 @@ impl Writes {
             SequenceHint::None => evidence.guess,
             shown => shown,
         };
-        if let Some(flow) = explicit.filter(|it| it.must_repeat_after_abort)
+        if let Some(flow) = explicit.filter(|it| it.after_abort != AfterAbort::BySequence)
             && let Ok(Leading { log, .. }) = replicas.leading(id)
-            && let Some(abort) = abort_before(log, sequence).filter(|it| !log.transactions().has_fenced(it))
-            // The log refuses any other by its sequence.
-            && (shown != SequenceHint::None || log.check_batch(batch.header()) == SequenceCheck::Next)
-            && !self.participant.writers.is_repeat(id, sequence, flow.connection, abort.offset)
         {
-            mark!("api: the first write after an abort must come again");
-            return Err(Rejection::MAY_BE_ABORTED);
+            let is_new =
+                || shown != SequenceHint::None || log.check_batch(batch.header()) == SequenceCheck::Next;
+            self.participant.writers.guard(id, sequence, flow, is_new, log)?;
         }
         // One that is turned away at once has replaced nothing yet.
         replicas.append_shown(now, id, batch, shown, waiter)?;
@@ -222,13 +219,6 @@ impl Transaction {
 
 fn is_producer_unknown(replicas: &Replicas, id: PartitionId, batch: Sequence) -> bool {
     replicas.leading(id).is_ok_and(|leading| !leading.log.knows_producer(batch.producer))
-}
-
-/// The producer's last marker, if the batch would be its first since, and that has committed none of its epoch.
-fn abort_before(log: &Log, batch: Sequence) -> Option<&LastMarker> {
-    let known = log.transactions();
-    let last = known.last_markers().get(&batch.producer).filter(|it| it.epoch == batch.epoch)?;
-    (!known.open().contains_key(&batch.producer) && !known.may_have_committed(last)).then_some(last)
 }
 
 /// A hint that some writes will soon be sent. In one pass their cache misses overlap.

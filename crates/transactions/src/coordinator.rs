@@ -15,7 +15,7 @@ use shoal_status::TransactionTally;
 use crate::limits::{LONGEST_ID, Room};
 use crate::producer_ids::ProducerIds;
 use crate::shard::{Shard, World};
-use crate::{Asked, EarlierEnds, ExpectedOffsets, Outcome, Question, Refusal, home_of};
+use crate::{Asked, ExpectedOffsets, Outcome, Question, Refusal, home_of};
 
 /// What the shards of a broker share.
 #[derive(Default)]
@@ -71,8 +71,9 @@ impl Coordinator {
         shard.is_some_and(|shard| shard.may_be_left_over(transactional_id, sender))
     }
 
-    pub fn earlier_ends(&self, image: &Image, transactional_id: &str) -> Option<EarlierEnds> {
-        self.runtime.shard(home_of(image, transactional_id)?.index)?.earlier_ends(transactional_id)
+    /// When the producer's newest connection was opened, if it has ended a transaction in its epoch, which a request may still mean.
+    pub fn connected_after_an_end(&self, image: &Image, transactional_id: &str) -> Option<Tick> {
+        self.runtime.shard(home_of(image, transactional_id)?.index)?.connected_after_an_end(transactional_id)
     }
 
     /// Exactly one answer follows.

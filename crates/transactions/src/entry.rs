@@ -45,8 +45,6 @@ pub struct Entry {
     decided: u64,
     /// When the newest connection was opened that the producer has used in its epoch.
     pub connected: Tick,
-    /// See [`EarlierEnds::may_have_copies`](crate::EarlierEnds::may_have_copies).
-    pub may_have_copies_of_ends: bool,
     /// The number of a transaction that began in our term, and how often each partition of groups has been added to it.
     additions: (u64, BTreeMap<PartitionId, u8>),
     /// When the last start arrived that was obeyed, or else when our term began.
@@ -85,7 +83,6 @@ impl Entry {
             synced: 0,
             decided: 0,
             connected,
-            may_have_copies_of_ends: false,
             additions: Default::default(),
             started,
             inherited,

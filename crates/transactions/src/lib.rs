@@ -28,8 +28,8 @@ pub use coordinator::Coordinator;
 pub use limits::LONGEST_ID;
 pub use producer_ids::giver;
 pub use question::{
-    Answer, Asked, Description, EarlierEnds, ExpectedOffsets, Fingerprint, Flow, Outcome, Phase, Question,
-    Refusal, Summary,
+    Answer, Asked, Description, ExpectedOffsets, Fingerprint, Flow, Outcome, Phase, Question, Refusal,
+    Summary,
 };
 
 pub const TOPIC: &str = Topic::OF_TRANSACTIONS;

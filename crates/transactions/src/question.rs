@@ -58,14 +58,6 @@ pub enum Flow {
     Implicit,
 }
 
-/// Of a producer that has ended a transaction in its present epoch, so that a request may mean that one.
-pub struct EarlierEnds {
-    /// One came over another connection than its transaction's additions, so its first attempt may still be on its way.
-    pub may_have_copies: bool,
-    /// When the newest connection was opened that the producer has used.
-    pub connected: Tick,
-}
-
 /// A checksum of a client's address and software, by which a connection that says no more can be taken for a producer's.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Fingerprint(pub u32);

@@ -16,7 +16,7 @@ def kafkajs(timeout_ms):
     return ["env", f"NODE_PATH={NODE['NODE_PATH']}", "node", TRANSACTION_PROGRAMS / "steps.js", str(timeout_ms)]
 
 
-@case(fails="confirmed and committed, and a reader lacks")
+@case
 def kafkajs_with_saramas_time_out_commits_a_part(cluster):
     """X1. KafkaJS sends with `timeout: 10000`, aborts one record, and commits ten without keys. The control keeps 30 s."""
     cluster.grow(3), lay_out(cluster, "wide", [1, 2, 3], [2, 3, 1], [3, 1, 2])
@@ -32,7 +32,7 @@ def kafkajs_with_saramas_time_out_commits_a_part(cluster):
     )
 
 
-@case(fails="round .* fails with")
+@case
 def older_sarama_fails_its_transaction_after_an_abort(cluster):
     """P59. Sarama 1.45 sends 90 records in a row after an abort, in a healthy cluster. In the control a commit precedes them."""
     cluster.grow(3)
@@ -52,7 +52,7 @@ def older_sarama_fails_its_transaction_after_an_abort(cluster):
             return f"round {number} fails with {failure!r}, and the next transaction with {failure_of(1)!r}"
 
 
-@case(fails="takes .* s")
+@case
 def explicit_franz_go_waits_after_each_abort(cluster):
     """franz-go, held to the explicit flow, commits one record after each of five aborts. In the control it aborts none."""
     cluster.grow(3)
@@ -65,7 +65,7 @@ def explicit_franz_go_waits_after_each_abort(cluster):
     return (median := sorted(took)[2]) > 2 and f"a transaction of one record takes {median:.1f} s"
 
 
-@case(fails="the commit fails")
+@case
 def kafkajs_cannot_commit_after_its_second_reconnection(cluster):
     """X7. In two transactions, the idle connection to the coordinator is reset before the commit. The control spares the second."""
     cluster.grow(3)

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use shoal_base::{BatchHeader, LeaderEpoch, ProducerEpoch};
 use shoal_kafka_codec::messages::{ApiKey, ApiVersionsRequest, FetchRequest};
+use shoal_partitions::AfterAbort;
 
 use crate::Request;
 use crate::data::CLOSING_EPOCH;
@@ -15,7 +16,6 @@ use crate::data::CLOSING_EPOCH;
 const SARAMA: &str = "sarama";
 /// The version of Produce, as of Sarama 1.45.
 const NEWEST_PRODUCE_OF_AN_OLDER_SARAMA: i16 = 7;
-const TIMEOUT_OF_SARAMA: Duration = Duration::from_secs(10);
 const NEWEST_FETCH_OF_OLD_KAFKA_PYTHON: i16 = 4;
 const NEWEST_FETCH_OF_KAFKA_GO: i16 = 10;
 
@@ -39,6 +39,7 @@ pub(crate) struct ClientProfile {
     is_java: bool,
     is_librdkafka: bool,
     is_sarama: bool,
+    is_franz_go: bool,
 }
 
 /// How the client of one fetch behaves.
@@ -74,6 +75,7 @@ impl ClientProfile {
             (self.is_nameless, self.is_sarama, self.is_java) =
                 (false, name == SARAMA, name == "apache-kafka-java");
         }
+        self.is_franz_go |= name == "kgo";
         // Confluent's wrappers give their own names, and others keep the library's in the name or the version.
         self.is_librdkafka |=
             ["rdkafka", "confluent-kafka"].iter().any(|it| name.contains(it) || version.contains(it));
@@ -170,17 +172,23 @@ impl ClientProfile {
         self.has_named_software || !self.has_asked_for_versions
     }
 
-    /// Whether a transactional batch has the bytes that KafkaJS would send, with any time-out but Sarama's.
-    pub fn has_rewinding_signature(version: i16, timeout: Duration, batch: BatchHeader<'_>) -> bool {
-        version == PRODUCE_OF_KAFKAJS
-            && batch.leader_epoch() == LeaderEpoch(0)
-            && timeout != TIMEOUT_OF_SARAMA
+    /// Whether a transactional batch has the bytes that KafkaJS or Sarama would send. Others give no leader's epoch.
+    pub fn has_fragile_signature(version: i16, batch: BatchHeader<'_>) -> bool {
+        version <= NEWEST_PRODUCE_OF_AN_OLDER_SARAMA && batch.leader_epoch() == LeaderEpoch(0)
     }
 
-    /// Librdkafka and KafkaJS give their next batch the sequence of one that they have given up, so the log refuses one of the
-    /// two. Neither bears a needless refusal: an abort of the first then hangs, and the second leaves records out of its retry.
-    pub fn reuses_given_up_sequences(self, has_rewinding_signature: bool) -> bool {
-        self.is_librdkafka || has_rewinding_signature && self.may_rewind_sequences()
+    /// Not all bear a needless refusal. An abort of librdkafka then hangs, KafkaJS leaves records out of its retry, Sarama 1.45
+    /// muddles its sequences, and franz-go waits 5 s for metadata.
+    pub fn after_abort(self, version: i16, has_fragile_signature: bool) -> AfterAbort {
+        if self.is_librdkafka {
+            AfterAbort::BySequence
+        } else if has_fragile_signature && version == PRODUCE_OF_KAFKAJS && self.may_rewind_sequences() {
+            AfterAbort::Watch
+        } else if has_fragile_signature || self.is_sarama || self.is_franz_go {
+            AfterAbort::RepeatIfNoneCame
+        } else {
+            AfterAbort::Repeat
+        }
     }
 
     /// Sarama 1.45 asks for the versions alongside its first request, if at all.

@@ -53,8 +53,8 @@ pub(crate) struct Produce {
     timeout: Duration,
     /// See [`ClientProfile::has_unsafe_signature`].
     has_unsafe_signature: bool,
-    /// See [`ClientProfile::has_rewinding_signature`].
-    has_rewinding_signature: bool,
+    /// See [`ClientProfile::has_fragile_signature`].
+    has_fragile_signature: bool,
     /// Whether it may be part of a [split send](super::split_sends): first by its bytes, and then by its connection too.
     may_be_split: bool,
     /// Of the whole request, which is what a quota counts.
@@ -103,7 +103,7 @@ impl Produce {
             acks,
             timeout: Duration::from_millis(timeout_ms.max(0) as u64),
             has_unsafe_signature: false,
-            has_rewinding_signature: false,
+            has_fragile_signature: false,
             may_be_split: false,
             bytes: frame.len(),
             quota: None,
@@ -137,10 +137,8 @@ impl Produce {
                 request.has_unsafe_signature |= batch.is_some_and(|it| {
                     ClientProfile::has_unsafe_signature(header.version, request.timeout, it)
                 });
-                request.has_rewinding_signature |= transactional_id.is_some()
-                    && batch.is_some_and(|it| {
-                        ClientProfile::has_rewinding_signature(header.version, request.timeout, it)
-                    });
+                request.has_fragile_signature |= transactional_id.is_some()
+                    && batch.is_some_and(|it| ClientProfile::has_fragile_signature(header.version, it));
                 request.entries.push(Entry {
                     topic: topic.clone(),
                     index,
@@ -254,7 +252,7 @@ impl Handler for Produce {
                             &to,
                             connections,
                             self.transactional_id.as_ref(),
-                            self.has_rewinding_signature,
+                            self.has_fragile_signature,
                         )?),
                         false => None,
                     };
@@ -413,7 +411,7 @@ impl Entry {
         to: &Responder,
         connections: &mut Connections,
         name: Option<&SmolStr>,
-        has_rewinding_signature: bool,
+        has_fragile_signature: bool,
     ) -> Result<Transaction, Failure> {
         let name = name.ok_or(ErrorCode::TransactionalIdAuthorizationFailed)?;
         to.rights.on_transactional_id(image, Operation::Write, name)?;
@@ -422,7 +420,7 @@ impl Entry {
             connection: to.connection,
             opened: connections.fence(to.connection).map_or(Moment::START, |it| it.opened.at),
             may_reuse_sequences: client.may_reuse_sequences(),
-            must_repeat_after_abort: !client.reuses_given_up_sequences(has_rewinding_signature),
+            after_abort: client.after_abort(to.header.version, has_fragile_signature),
             retries_in_rounds: client.retries_in_rounds(),
             owed: self.owed_key(to, connections),
         });

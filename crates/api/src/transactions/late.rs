@@ -6,10 +6,9 @@
 //! or if the coordinator was elsewhere. The request is then refused, since nobody repeats one that was given up.
 
 use shoal_base::{crc32c, encode, mark};
-use shoal_groups::{PresenceCheck, Sender};
+use shoal_groups::{PresenceCheck, Sender, Tick};
 use shoal_kafka_codec::messages::txn_offset_commit_request::TxnOffsetCommitRequestTopic;
 use shoal_metadata::Image;
-use shoal_transactions::EarlierEnds;
 
 use crate::Api;
 use crate::client_presence::{CHANGE_AWAITS_CLOSE, Probe};
@@ -118,21 +117,18 @@ impl Api {
     fn may_be_copy(&self, image: &Image, to: &Responder, step: Step<'_>, sender: Sender) -> bool {
         let repeats = self.connections.profile(to.connection).repeats_steps(to.header.version);
         // The coordinator itself closes a connection that is older than the producer's.
-        let earlier = |id| {
-            self.transactions.coordinator.earlier_ends(image, id).filter(|it| it.connected <= sender.opened)
+        let own = |id| {
+            self.transactions.coordinator.connected_after_an_end(image, id).filter(|&it| it <= sender.opened)
         };
-        let is_elsewhere =
-            |it: &EarlierEnds| it.connected != sender.opened && self.connections.has_opened_at(it.connected);
+        let is_elsewhere = |own: Tick| own != sender.opened && self.connections.has_opened_at(own);
         match step {
             Step::Start { .. } => false,
             // KafkaJS is asked again too, but only [`Self::passage`] waits for those behind its first.
             Step::Offsets { has_own_epoch, .. } => !has_own_epoch && repeats,
             // What is added late stays empty. To ask KafkaJS again would lose records.
-            Step::Add { id } => repeats && earlier(id).is_some_and(|it| is_elsewhere(&it)),
-            // KafkaJS would fail its commit, so it is refused only on some sign of a second connection.
-            Step::End { id } => {
-                earlier(id).is_some_and(|it| repeats || it.may_have_copies || is_elsewhere(&it))
-            }
+            Step::Add { id } => repeats && own(id).is_some_and(is_elsewhere),
+            // KafkaJS would fail its commit, and has only one connection to a broker.
+            Step::End { id } => own(id).is_some_and(|it| repeats || is_elsewhere(it)),
         }
     }
 }

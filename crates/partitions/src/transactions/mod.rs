@@ -30,8 +30,8 @@ use self::overdue::Overdue;
 pub(crate) use self::owed::Owed;
 use self::permits::Permits;
 pub(crate) use self::queries::tell_last_marker;
-pub(crate) use self::writers::Retry;
 use self::writers::Writers;
+pub(crate) use self::writers::{Retry, abort_before};
 use crate::writes::Writes;
 
 pub(crate) struct Participant {

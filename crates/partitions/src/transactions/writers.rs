@@ -3,16 +3,16 @@
 //! In that flow nothing in a batch says which transaction it is of. But a producer that gives a write up hangs up, and
 //! goes on over a new connection. What then comes over the old one may be of an aborted transaction, whatever its sequence.
 //! If the late batch comes first, only its client can tell: nobody repeats a write that was given up. So the first batch after
-//! an abort is refused once, and counts when the same connection brings it again.
+//! an abort is refused once, or else watched: see [`AfterAbort`].
 
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use shoal_base::{LeaderEpoch, Moment, Offset, PartitionId, Sequence};
+use shoal_base::{LeaderEpoch, Moment, Offset, PartitionId, Sequence, mark};
 use shoal_replication::{Leading, Replicas, SequenceHint};
-use shoal_storage::Log;
+use shoal_storage::{LastMarker, Log};
 
-use crate::ConnectionId;
+use crate::{AfterAbort, ConnectionId, ExplicitFlow, Rejection};
 
 const FEWEST_SWEPT: usize = 1024;
 /// Longer than librdkafka waits before a retry.
@@ -44,6 +44,8 @@ struct Writer {
     doubt: Option<AmbiguousRetry>,
     /// The first sequences that its connection was told to send again, each with the offset of the abort before it.
     awaited_repeats: Vec<(i32, Offset)>,
+    /// The abort after which its first batch was taken unasked, and the connection that last brought a batch of that transaction.
+    watched: Option<(Offset, ConnectionId)>,
     /// It has written since the last sweep, so its first batch may still await a permit.
     is_recent: bool,
 }
@@ -98,6 +100,7 @@ impl Writers {
             failed: None,
             doubt: None,
             awaited_repeats: Vec::new(),
+            watched: None,
             is_recent: true,
         };
         let mut is_new = false;
@@ -178,17 +181,54 @@ impl Writers {
         }
     }
 
-    /// Of a batch that would be the first after the abort at this offset. If it is no repeat, its client must be told to send one.
-    pub fn is_repeat(&mut self, id: PartitionId, batch: Sequence, over: ConnectionId, abort: Offset) -> bool {
-        let writer = self.newest.get_mut(&(id, batch.producer)).filter(|it| it.has_sent(batch, over));
-        let Some(Writer { awaited_repeats: awaited, .. }) = writer else { return false };
-        let is_repeat = awaited.contains(&(batch.first, abort));
-        if !is_repeat {
-            awaited.retain(|it| it.1 == abort);
-            awaited.truncate(MOST_AWAITED_REPEATS - 1);
-            awaited.insert(0, (batch.first, abort));
+    /// Keeps a late batch of an aborted transaction from being committed with the next. `is_new` says whether the log would store
+    /// this one.
+    pub fn guard(
+        &mut self,
+        id: PartitionId,
+        batch: Sequence,
+        flow: ExplicitFlow,
+        is_new: impl Fn() -> bool,
+        log: &Log,
+    ) -> Result<(), Rejection> {
+        let known = log.transactions();
+        let writer =
+            self.newest.get_mut(&(id, batch.producer)).filter(|it| it.has_sent(batch, flow.connection));
+        let Some(abort) = abort_before(log, batch).filter(|it| !known.has_fenced(it)) else {
+            let last = known.last_markers().get(&batch.producer).map(|it| it.offset);
+            let watched = writer.and_then(|it| it.watched.as_mut()).filter(|it| Some(it.0) == last);
+            if let Some((_, over)) = watched.filter(|it| it.1 != flow.connection) {
+                if is_new() {
+                    return Err(Rejection::MAY_FOLLOW_ABORTED);
+                }
+                // A retry may be a late one too.
+                if log.originals(batch).any(|it| Some(it.base_offset) > last) {
+                    *over = flow.connection;
+                }
+            }
+            return Ok(());
+        };
+        if !is_new() {
+            return Ok(());
         }
-        is_repeat
+        // It was parked, and its producer has gone on over a newer connection since.
+        let Some(Writer { awaited_repeats: awaited, watched, .. }) = writer else {
+            return Err(Rejection::MAY_BE_ABORTED);
+        };
+        let must_repeat = match flow.after_abort {
+            AfterAbort::Repeat => true,
+            AfterAbort::RepeatIfNoneCame => abort.found_nothing(),
+            AfterAbort::Watch | AfterAbort::BySequence => false,
+        };
+        *watched = (!must_repeat).then_some((abort.offset, flow.connection));
+        if must_repeat && !awaited.contains(&(batch.first, abort.offset)) {
+            mark!("api: the first write after an abort must come again");
+            awaited.retain(|it| it.1 == abort.offset);
+            awaited.truncate(MOST_AWAITED_REPEATS - 1);
+            awaited.insert(0, (batch.first, abort.offset));
+            return Err(Rejection::MAY_BE_ABORTED);
+        }
+        Ok(())
     }
 
     /// The batch's request is answered with an error that no client retries. KafkaJS then winds back the sequences of all
@@ -241,6 +281,13 @@ impl Writers {
         });
         self.left_by_sweep = self.newest.len() + self.first_terms.len();
     }
+}
+
+/// The producer's last marker, if the batch would be its first since, and that has committed none of its epoch.
+pub(crate) fn abort_before(log: &Log, batch: Sequence) -> Option<&LastMarker> {
+    let known = log.transactions();
+    let last = known.last_markers().get(&batch.producer).filter(|it| it.epoch == batch.epoch)?;
+    (!known.open().contains_key(&batch.producer) && !known.may_have_committed(last)).then_some(last)
 }
 
 impl Writer {

@@ -67,6 +67,13 @@ pub struct LastMarker {
     has_closed: bool,
 }
 
+impl LastMarker {
+    /// Whether a coordinator has sent it for a transaction of which no batch had come.
+    pub fn found_nothing(&self) -> bool {
+        !self.has_closed && self.coordinator_epoch >= 0
+    }
+}
+
 /// What it takes to undo a marker.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct Ending {

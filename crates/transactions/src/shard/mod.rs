@@ -22,7 +22,7 @@ use crate::inquest::has_lost_records;
 use crate::pause::Pause;
 use crate::spot_check::SpotCheck;
 use crate::state::{Cause, Context, Loss, State};
-use crate::{Answer, Asked, EarlierEnds, ExpectedOffsets, Flow, Outcome, Question, Refusal, TOPIC};
+use crate::{Answer, Asked, ExpectedOffsets, Flow, Outcome, Question, Refusal, TOPIC};
 
 /// For changes that a new coordinator can do without. A busy producer's next decision takes them along.
 const SAVE_WITHIN: Threshold<Duration> = threshold!(
@@ -176,9 +176,7 @@ impl Shard {
                 }
                 let successor = self.change(world, name, |entry, cx| {
                     if flow == Flow::Explicit {
-                        let has_moved = entry.state.producer() == producer && entry.connected < connected;
                         check_connection(entry, producer, connected)?;
-                        entry.may_have_copies_of_ends |= has_moved;
                     }
                     match entry.state.end(cx, producer, commits, flow) {
                         // An abort that follows a commit is refused, since it may mean the committed transaction.
@@ -216,9 +214,8 @@ impl Shard {
             .is_some_and(|it| it.connected == sender.opened && sender.spoke < it.interrupted)
     }
 
-    pub fn earlier_ends(&self, name: &str) -> Option<EarlierEnds> {
-        let entry = self.entries.get(name).filter(|it| it.state.has_ended_in_epoch())?;
-        Some(EarlierEnds { may_have_copies: entry.may_have_copies_of_ends, connected: entry.connected })
+    pub fn connected_after_an_end(&self, name: &str) -> Option<Tick> {
+        self.entries.get(name).filter(|it| it.state.has_ended_in_epoch()).map(|it| it.connected)
     }
 
     pub fn list(&mut self, ticket: Ticket) {
@@ -389,7 +386,6 @@ impl Shard {
             }
             if entry.state.producer() != producer {
                 (entry.connected, entry.inherited, entry.interrupted) = Default::default();
-                entry.may_have_copies_of_ends = false;
             }
             if !entry.state.is_open() && must_sync {
                 entry.lapses = world.now.at + world.expiry();

@@ -300,24 +300,60 @@ fn the_first_write_after_an_abort_counts_only_when_its_connection_brings_it_agai
     assert_eq!(cluster.send_once(4, (live, 11), produce(&[(0, &transactional(0, 3))])), Some(Ok(6)));
 }
 
-/// With the bytes that KafkaJS sends, and Sarama 1.45 under a client id of its own.
-fn first_write_after_an_abort_in_version_7(timeout_ms: i32) -> Outcome {
-    let (mut cluster, client) = after_an_abort();
-    let mut bytes = transactional(0, 1).to_vec();
-    bytes[12..16].fill(0);
-    let mut request = produce(&[(0, &transactional(0, 1))]).with_timeout_ms(timeout_ms);
-    request.topic_data[0].partition_data[0].records = Some(bytes.into());
-    cluster.send_once(2, (client, 7), request)
+impl Cluster {
+    /// With the bytes of KafkaJS, and of Sarama 1.45.
+    fn write_as_kafkajs(&mut self, number: u64, client: Client, first: i32) -> Outcome {
+        let mut bytes = transactional(0, first).to_vec();
+        bytes[12..16].fill(0);
+        let mut request = produce(&[(0, &transactional(0, first))]);
+        request.topic_data[0].partition_data[0].records = Some(bytes.into());
+        self.send_once(number, (client, 7), request)
+    }
 }
 
 #[test]
-fn sarama_is_told_from_kafkajs_by_its_time_out() {
-    assert_eq!([10_000, 30_000].map(first_write_after_an_abort_in_version_7), [AGAIN, Some(Ok(2))]);
+fn a_client_that_may_be_kafkajs_is_not_asked_again_but_cannot_go_on_over_another_connection() {
+    let (mut cluster, left) = after_an_abort();
+    assert_eq!(cluster.write_as_kafkajs(2, left, 1), Some(Ok(2)));
+    let [copy, own] = [0; 2].map(|broker| cluster.connect(broker));
+    assert_eq!(cluster.write_as_kafkajs(2, copy, 1), Some(Ok(2)));
+    assert_eq!([2, 2].map(|first| cluster.write_as_kafkajs(2, own, first)), [REUSED; 2]);
+}
+
+#[test]
+fn it_goes_on_where_it_has_retried_and_anywhere_in_its_next_transaction() {
+    let (mut cluster, left) = after_an_abort();
+    assert_eq!(cluster.write_as_kafkajs(2, left, 1), Some(Ok(2)));
+    let [second, third] = [0; 2].map(|broker| cluster.connect(broker));
+    assert_eq!([1, 2].map(|first| cluster.write_as_kafkajs(2, second, first)), [Some(Ok(2)), Some(Ok(3))]);
+    cluster.mark(marker(0, 2, true));
+    assert_eq!(cluster.write_as_kafkajs(3, second, 3), Some(Ok(5)));
+    assert_eq!(cluster.write_as_kafkajs(3, third, 4), Some(Ok(6)));
+}
+
+#[test]
+fn sarama_and_franz_go_are_asked_again_only_if_nothing_of_the_aborted_transaction_has_come() {
+    for software in ["sarama", "kgo"] {
+        let (mut cluster, client) = after_an_abort();
+        cluster.call(client, 3, &ApiVersionsRequest::default().with_client_software_name(software.into()));
+        let write = |first| produce(&[(0, &transactional(0, first))]);
+        assert_eq!(cluster.send_once(2, (client, 11), write(1)), Some(Ok(2)));
+        [2, 3].into_iter().for_each(|number| cluster.mark(marker(0, number, false)));
+        assert_eq!(
+            [2, 2].map(|first| cluster.send_once(4, (client, 11), write(first))),
+            [AGAIN, Some(Ok(5))]
+        );
+    }
 }
 
 /// `journal/bugs/renamed-sarama-passes-for-kafkajs.md`
 #[test]
-#[should_panic(expected = "it counts at once")]
-fn a_write_with_the_bytes_of_kafkajs_must_come_again_too() {
-    assert!(first_write_after_an_abort_in_version_7(5000) == AGAIN, "it counts at once");
+#[should_panic(expected = "the next leader goes on")]
+fn a_watched_producer_cannot_go_on_at_another_leader() {
+    let (mut cluster, left) = after_an_abort();
+    assert_eq!(cluster.write_as_kafkajs(2, left, 1), Some(Ok(2)));
+    cluster.elect(0, 1);
+    cluster.wait(200);
+    let own = cluster.connect(1);
+    assert!(cluster.write_as_kafkajs(2, own, 2) == REUSED, "the next leader goes on");
 }

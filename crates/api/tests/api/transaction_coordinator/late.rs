@@ -328,10 +328,10 @@ fn an_end_that_is_its_connections_first_request_counts_only_when_it_comes_again(
 }
 
 #[test]
-fn kafkajs_commits_with_a_new_connections_first_request_unless_an_earlier_end_may_have_a_copy() {
+fn kafkajs_commits_with_a_new_connections_first_request_however_often_it_reconnects() {
     let cluster = &mut cluster();
     let (mut producer, mut own) = (Producer::new(cluster, Explicit), cluster.connect(0));
-    for (reconnects, readable) in [(false, (1, false)), (true, (2, false)), (true, (2, true))] {
+    for (reconnects, readable) in [(false, (1, false)), (true, (2, false)), (true, (3, false))] {
         cluster.call(own, 1, &producer.adding(vec![0]));
         producer.write_without_adding(cluster, 0).unwrap();
         if reconnects {
@@ -342,6 +342,23 @@ fn kafkajs_commits_with_a_new_connections_first_request_unless_an_earlier_end_ma
         cluster.receive::<EndTxnRequest>(own, 1).unwrap();
         assert_eq!(cluster.readable(0), readable);
     }
+}
+
+/// `journal/bugs/renamed-sarama-passes-for-kafkajs.md`
+#[test]
+#[should_panic(expected = "the late end counts")]
+fn a_late_end_in_the_version_of_kafkajs_does_nothing_though_its_producer_has_no_connection() {
+    let cluster = &mut cluster();
+    let mut producer = Producer::new(cluster, Explicit);
+    producer.write(cluster, 0).unwrap();
+    producer.end(cluster, true).unwrap();
+    let own = cluster.greet(0);
+    cluster.call(own, 1, &producer.adding(vec![0]));
+    producer.write_without_adding(cluster, 0).unwrap();
+    cluster.hang_up(own);
+    let late = cluster.connect(0);
+    end_in_version(&producer, cluster, late, 1);
+    assert!(cluster.readable(0) == (1, true), "the late end counts");
 }
 
 #[test]
