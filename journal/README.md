@@ -22,6 +22,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [cheaper-second-round](cheaper-second-round.md): what a write waits for with two rounds, the beat of 1 ms, and four ideas that gained nothing.
 - [progress-by-link](progress-by-link.md): confirmations are counted by link, and what else replication costs a message.
 - [histories](histories.md): logs note who wrote each epoch, and leader epochs never fall.
+- [admission-by-delivery](admission-by-delivery.md): a broker takes in what each follower confirms, and why answers alone tell too late of a narrow link.
 - [catching-up](catching-up.md): old data travels as ranges, straight into segments, at a pace that writers set.
 - [moves-by-bytes](moves-by-bytes.md): moves are bounded by bytes, leaders by a share, and the scrub by a deadline.
 - [read-path](read-path.md): a fetch loads only what it will serve.
@@ -102,6 +103,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [slow-brokers](slow-brokers.md): the first design, which judged a broker only against its peers.
 - [one-health-policy](one-health-policy.md): one report of health, read by one policy in the controller.
 - [failover-waits](failover-waits.md): one table for the waits of a failover, and 2.4 s for a dark machine.
+- [slow-networks](slow-networks.md): dials that give up no attempt, one round trip that stretches every wait, and who gets a core first.
 - [quick-failover](quick-failover.md): the parts of a failover, two bytes for a partition, dense brokers, and the full size on 250 machines.
 - [failover-by-phase](failover-by-phase.md): connections that a fence lacked, a slow yardstick, the pauses of a dense broker, and the back-off of a Java producer.
 - [slowest-waits](slowest-waits.md): stalled followers, narrow links, pausing disks, and a load generator that stalled by itself.
@@ -128,6 +130,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [holes-and-gaps](holes-and-gaps.md): one marker that aborts all where records were deleted, and made-up tombstones where they were compacted.
 - [backups-of-standbys](backups-of-standbys.md): a backup takes its standby's cut over, and inherits nothing from a stage.
 - [closing-kafka](closing-kafka.md): two configs make Kafka refuse every record and still take markers; the obvious one hangs transactions.
+- [proof-of-copies](proof-of-copies.md): a copy claims only what was seen, and nothing is deleted for being absent.
 - [overtaken-copies](overtaken-copies.md): what a mirror and a backup do where compaction has purged a marker or a tombstone.
 - [copies-and-deletions](copies-and-deletions.md): a copy repeats a deletion only once it has all that its source held by then.
 - [copy-storm](copy-storm.md): the real mirror, backup and restore are killed and paused at requests that a seed chooses.
@@ -231,6 +234,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [check-of-the-new-store](check-of-the-new-store.md): bundles and queued writes through power cuts.
 - [check-of-every-promise](check-of-every-promise.md): the last check before 0.3.0, every case, and telling starvation from faults.
 - [check-of-share-groups](check-of-share-groups.md): queues through faults, compaction, lost logs and standbys.
+- [check-of-mended-queues](check-of-mended-queues.md): the fixes to share groups and rights, on real processes.
 - [check-of-several-deciders](check-of-several-deciders.md): stock clients under faults, with deciders on threads, an upgrade, and groups that change their protocol.
 - [check-of-moving-deciders-and-the-upgrade](check-of-moving-deciders-and-the-upgrade.md): deciders that leave and come home under faults, the whole upgrade from 0.4.0, and why groups stand still.
 - [check-of-clients-0.5.0](check-of-clients-0.5.0.md), [check-of-tools-0.5.0](check-of-tools-0.5.0.md): the second independent check of 0.5.0.

@@ -14,6 +14,7 @@ use shoal_replication::{self as replication, LOOK_AHEAD, LinkId, LinkOutput, Rep
 use shoal_status::Modes;
 use shoal_storage::{Done, Identity, Job, Limits, Store};
 
+use crate::scheduler::Followers;
 use crate::{Config, FromData, Pressure, ToData};
 
 /// Until then the client port refuses connections, which sends clients elsewhere soonest.
@@ -90,7 +91,7 @@ pub enum DataOutput {
     Listen,
     /// The broker is registered: start listening for clients.
     Serve,
-    /// To be answered by `LinkUp` or, within about a second, `DialFailed`.
+    /// To be answered by `LinkUp` or `DialFailed`. It joins a dial of the same address that is under way.
     Dial(SocketAddr),
     /// For old data, which goes one way. It is used as a link is, and must be hung up even once it is down.
     DialBulk(SocketAddr),
@@ -245,6 +246,9 @@ impl DataPlane {
                 let (now, all) = replicas.all_mut(now);
                 all.into_iter().for_each(|it| it.handle_controller(now, status.controller));
                 api.handle_quorum(status);
+            }
+            DataInput::Control(ToData::RoundTrip(round_trip)) => {
+                replicas.all_mut(now).1.into_iter().for_each(|it| it.handle_round_trip(round_trip))
             }
             DataInput::Control(ToData::AdminReply(token, reply)) => api.handle_admin_reply(token, reply),
             DataInput::Control(ToData::ReadIndex { number, index, issued }) => {
@@ -402,6 +406,18 @@ impl DataPlane {
             may_shed: image.settings().shed_load,
             is_demoted,
         }
+    }
+
+    /// Also for the scheduler, after each poll.
+    pub fn tell_balances(&self, now: Moment, followers: &mut Followers) {
+        let (index, are_away) = (self.replicas.image().index, self.replicas.are_away());
+        followers
+            .update(now, index, are_away, |all| self.replicas.switchboard().deliveries().balances(now, all));
+    }
+
+    /// See [`api::Request::followers`].
+    pub fn followers_of(&self, request: &mut api::Request, all: &mut Vec<(BrokerId, u64)>) {
+        request.followers(self.replicas.image(), self.me, all);
     }
 
     /// For how long the request must be held back, before this is asked again. See [`Api::delay`].

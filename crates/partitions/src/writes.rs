@@ -4,7 +4,7 @@ use rustc_hash::FxHashMap;
 use shoal_base::{
     About, BatchHeader, Decider, NewBatch, Now, PartitionId, ProducerEpoch, Sequence, prefetch_value,
 };
-use shoal_replication::{Leading, Replicas, SequenceHint, Waiter};
+use shoal_replication::{Leading, Replicas, SequenceHint, Waiter, Writer};
 use shoal_storage::{Log, SequenceCheck};
 
 use crate::deciders::Deciders;
@@ -60,8 +60,8 @@ impl Writes {
     }
 
     pub fn handle_copies(&mut self, now: Now, copies: Copies, replicas: &mut Replicas) {
-        let Copies { waiter, id, log_end, batches, wants_receipt } = copies;
-        match replicas.append_copies(now, id, log_end, batches, waiter) {
+        let Copies { waiter, timeout, id, log_end, batches, wants_receipt } = copies;
+        match replicas.append_copies(now, id, log_end, batches, Writer { waiter, timeout }) {
             Ok(()) => self.acknowledge_receipt(waiter, wants_receipt),
             Err(refusal) => self.reject(waiter, None, refusal.into(), false),
         }
@@ -100,9 +100,10 @@ impl Writes {
 
     fn append(&mut self, now: Now, write: Write, replicas: &mut Replicas) -> Result<(), Rejection> {
         let debt = write.debt();
-        let Write { waiter, id, batch, evidence, transaction, .. } = write;
+        let Write { waiter, timeout, id, batch, evidence, transaction, .. } = write;
+        let writer = Writer { waiter, timeout };
         let Some(sequence) = batch.header().sequence() else {
-            return Ok(replicas.append(now, id, batch, waiter)?);
+            return Ok(replicas.append(now, id, batch, writer)?);
         };
         if let Some((connection, key, _)) = debt
             && let Some(owed) = self.owed.get_mut(&connection)
@@ -116,6 +117,10 @@ impl Writes {
                 return Err(Rejection::YOUNG_GAP);
             }
         }
+        let may_begin = evidence.is_earliest
+            && !evidence.is_replacement
+            && (evidence.may_be_first && is_producer_unknown(replicas, id, sequence)
+                || is_producer_forgotten(now, replicas, id, sequence));
         let begins = |log: &&Log| !log.transactions().open().contains_key(&sequence.producer);
         let explicit = transaction.as_ref().and_then(|it| it.explicit);
         let shown = match transaction.and_then(|it| Some((it.explicit, replicas.log(id).filter(begins)?))) {
@@ -124,7 +129,7 @@ impl Writes {
             None => SequenceHint::None,
         };
         let shown = match shown {
-            _ if evidence.may_be_first && is_producer_unknown(replicas, id, sequence) => SequenceHint::First,
+            _ if may_begin => SequenceHint::First,
             SequenceHint::None if evidence.is_replacement => SequenceHint::Replacement,
             SequenceHint::None => evidence.guess,
             shown => shown,
@@ -137,8 +142,8 @@ impl Writes {
             self.participant.writers.guard(id, sequence, flow, is_new, log)?;
         }
         // One that is turned away at once has replaced nothing yet.
-        replicas.append_shown(now, id, batch, shown, waiter)?;
-        if evidence.is_replacement && shown != SequenceHint::First {
+        replicas.append_shown(now, id, batch, shown, writer)?;
+        if evidence.is_replacement {
             self.replies.push_back(Reply::Replaced(waiter));
         }
         Ok(())
@@ -192,6 +197,7 @@ impl Writes {
 
     pub fn explain_gap(
         &mut self,
+        now: Now,
         waiter: Waiter,
         id: PartitionId,
         batch: Sequence,
@@ -202,6 +208,7 @@ impl Writes {
             |(connection, key)| self.owed.get(&connection).is_some_and(|it| it.has_earlier(key, batch));
         let gap = Gap {
             is_producer_unknown: is_producer_unknown(replicas, id, batch),
+            is_producer_forgotten: is_producer_forgotten(now, replicas, id, batch),
             follows_abort: replicas.log(id).is_some_and(|log| abort_before(log, batch).is_some()),
             owes_earlier: owed.is_some_and(has_earlier),
         };
@@ -219,6 +226,11 @@ impl Transaction {
 
 fn is_producer_unknown(replicas: &Replicas, id: PartitionId, batch: Sequence) -> bool {
     replicas.leading(id).is_ok_and(|leading| !leading.log.knows_producer(batch.producer))
+}
+
+fn is_producer_forgotten(now: Now, replicas: &Replicas, id: PartitionId, batch: Sequence) -> bool {
+    let unix_ms = replicas.timekeeper().time(now).unix_ms;
+    replicas.leading(id).is_ok_and(|leading| leading.log.may_have_forgotten(batch, unix_ms))
 }
 
 /// A hint that some writes will soon be sent. In one pass their cache misses overlap.

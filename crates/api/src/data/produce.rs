@@ -198,6 +198,14 @@ impl Produce {
             .filter_map(|(place, entry)| Some((place, &entry.topic, entry.checked()?)))
     }
 
+    /// The partitions that it would append to, each with so many bytes.
+    pub(crate) fn appends(&self, image: &Image) -> impl Iterator<Item = (PartitionId, u32)> {
+        let sound = self.entries.iter().filter(|entry| entry.error().is_none());
+        sound.filter_map(|it| {
+            Some((topics::partition_of(it.topic.find(image).ok()?, it.index).ok()?, it.bytes))
+        })
+    }
+
     /// Returns the bytes by which the batch has grown.
     pub(super) fn recompress(&mut self, place: usize, target: Target) -> usize {
         self.entries[place].recompress(target)
@@ -236,14 +244,14 @@ impl Handler for Produce {
         if api.producer_nudges.is_in_a_round(now.at) {
             self.nudge(to.connection, replicas.image(), api);
         }
-        let vacancy = api.produces.waiting.vacant_entry();
+        let (vacancy, timeout) = (api.produces.waiting.vacant_entry(), self.timeout);
         let (mut sent, wants_receipt) = (0, self.quota.is_some() && replicas.replies_at_once());
         for (position, entry) in self.entries.iter_mut().enumerate() {
             let waiter =
                 Waiter { owner: Owner::Produce, index: (vacancy.key() * MAX_ENTRIES + position) as u64 };
             let (image, connections) = (replicas.image(), &mut api.connections);
             let message = if matches!(entry.stage, Stage::Copied(_)) {
-                entry.copies(image, &to, waiter, wants_receipt).map(Message::Copies)
+                entry.copies(image, &to, waiter, timeout, wants_receipt).map(Message::Copies)
             } else {
                 entry.prepare(now, image, replicas.timekeeper(), &to, connections).and_then(|(id, batch)| {
                     let transaction = match batch.header().is_transactional() {
@@ -257,7 +265,15 @@ impl Handler for Produce {
                         false => None,
                     };
                     let evidence = entry.evidence(image, id, to.connection, connections);
-                    Ok(Message::Write(Write { waiter, id, batch, evidence, transaction, wants_receipt }))
+                    Ok(Message::Write(Write {
+                        waiter,
+                        timeout,
+                        id,
+                        batch,
+                        evidence,
+                        transaction,
+                        wants_receipt,
+                    }))
                 })
             };
             match message {
@@ -265,7 +281,10 @@ impl Handler for Produce {
                     replicas.send(now, message);
                     sent += 1;
                 }
-                Err(failure) => entry.stage = Stage::Failed(failure),
+                Err(failure) => {
+                    entry.note_turned_away(replicas.image(), to.connection, &mut api.connections);
+                    entry.stage = Stage::Failed(failure);
+                }
             }
         }
         if sent == 0 {
@@ -289,6 +308,9 @@ impl Handler for Produce {
 
     fn turn_away(mut self: Box<Self>, api: &mut Api, Call { now, replicas, to }: Call<'_>) {
         self.refuse_as_misdirected();
+        self.entries
+            .iter()
+            .for_each(|it| it.note_turned_away(replicas.image(), to.connection, &mut api.connections));
         self.answer(to, now, replicas, api);
     }
 
@@ -395,13 +417,14 @@ impl Entry {
         image: &Image,
         to: &Responder,
         waiter: Waiter,
+        timeout: Duration,
         wants_receipt: bool,
     ) -> Result<Copies, Failure> {
         let Stage::Copied(copied) = &mut self.stage else { unreachable!("it is a mirror's") };
         let id = admit_copy(image, &to.rights, &self.topic, self.index, copied)?;
         let (records, log_end, batches) = (copied.records(), copied.log_end, mem::take(&mut copied.batches));
         self.stage = Stage::Appended { broker_time: false, records, first_record: 0 };
-        Ok(Copies { waiter, id, log_end, batches, wants_receipt })
+        Ok(Copies { waiter, timeout, id, log_end, batches, wants_receipt })
     }
 
     /// For a transactional batch.
@@ -436,6 +459,14 @@ impl Entry {
         Some(OwedKey(BuildHasherDefault::<DefaultHasher>::new().hash_one(named)))
     }
 
+    /// A later batch must not pass for its producer's earliest because this one never reached its partition.
+    fn note_turned_away(&self, image: &Image, from: ConnectionId, connections: &mut Connections) {
+        let id = self.topic.find(image).ok().and_then(|topic| topics::partition_of(topic, self.index).ok());
+        if let Some(((id, batch), gaps)) = id.zip(self.sequence).zip(connections.gaps(from)) {
+            gaps.is_earliest(id, batch);
+        }
+    }
+
     fn evidence(
         &self,
         image: &Image,
@@ -444,9 +475,13 @@ impl Entry {
         connections: &mut Connections,
     ) -> Evidence {
         let Stage::Appended { first_record, .. } = self.stage else { unreachable!("it has been prepared") };
-        let mut evidence = Evidence { may_be_first: false, is_replacement: false, guess: self.guessed };
+        let mut evidence =
+            Evidence { may_be_first: false, is_earliest: false, is_replacement: false, guess: self.guessed };
         if let Some(batch) = self.sequence {
-            evidence.may_be_first = connections.gaps(from).is_some_and(|it| it.lets_begin(image, id, batch));
+            if let Some(gaps) = connections.gaps(from) {
+                evidence.is_earliest = gaps.is_earliest(id, batch);
+                evidence.may_be_first = evidence.is_earliest && gaps.may_never_fill(image, id, batch);
+            }
             evidence.is_replacement =
                 connections.given_up(from).is_some_and(|it| it.is_replaced_by(id, batch, first_record));
         }
@@ -561,18 +596,19 @@ impl Api {
         let client = connections.profile(to.connection);
         // Nothing will fill such a gap.
         let is_gap_final = gap.follows_abort
-            && !gap.owes_earlier
+            && !(gap.owes_earlier || gap.is_producer_forgotten)
             && entry.owed_key(to, connections).is_some()
             && client.abort_leaves_gaps();
         // If those gaps linger, more records are numbered meanwhile, and each fails in its turn.
         let has_stale_numbers = request.transactional_id.is_none()
+            && !gap.is_producer_forgotten
             && batch.epoch > 0
             && client.may_send_stale_sequences(to.header.version);
         entry.stage = Stage::Failed(match connections.gaps(to.connection) {
             // On OUT_OF_ORDER_SEQUENCE_NUMBER it queues the batch again, and its abort then awaits that batch's time-out.
             _ if is_gap_final => Failure::new(ErrorCode::UnknownProducerId, GAP_OF_ABORT),
             Some(gaps) if !has_stale_numbers => {
-                gaps.refuse(now.at, replicas.image(), id, batch, gap.is_producer_unknown, client).into()
+                gaps.refuse(now.at, replicas.image(), id, batch, gap, client).into()
             }
             _ => Refusal::OutOfOrderSequence.into(),
         });

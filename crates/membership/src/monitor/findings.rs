@@ -57,7 +57,9 @@ impl FailureMonitor {
         let wait = settings.rack_silence;
         let racks = self.racks.values().filter(|_| settings.rack_shortcut);
         let racks = racks.filter(|rack| rack.members.iter().any(|id| may_judge(&&self.watches[id])));
-        let racks = racks.filter_map(|rack| Some((rack.members[0], rack.grade(now, wait, &self.watches)?)));
+        let racks = racks.filter_map(|rack| {
+            Some((rack.members[0], rack.grade(now, wait, self.network.of_a_rack(), &self.watches)?))
+        });
 
         let report = Report::new(now, brokers.collect(), racks.collect());
         let condemned = |report: &Report, ordinal| report.grade(ordinal).is_some_and(Grade::condemns);
@@ -103,9 +105,11 @@ impl FailureMonitor {
                     .is_some_and(|stall| stall.work.hinders_a_controller() && stall.lasted >= VOTER_STALLED);
                 // Raft has its own, shorter wait for a controller whose heartbeats have stopped too.
                 let stalled = if Some(id) == self.last_controller { LONG_WAIT } else { VOTER_STALLED };
+                let is_of_its_rack = |member| rack_of(&self.image, member) == rack_of(&self.image, id);
                 watch.is_refused()
+                    || self.report.rack_grade(is_of_its_rack) == Some(RackGrade::Dark)
                     || watch.silence(now) >= wait && ignored_for >= wait / 2 && knocks >= 2
-                    || watch.silence(now) >= stalled
+                    || watch.silence(now) >= stalled + self.network.longest
                     || is_hindered && !self.is_stalled
             })
         };

@@ -7,7 +7,7 @@ use anyhow::{Context, Result, anyhow, bail};
 use shoal_base::Offset;
 use shoal_client::{BrokerId, Edge};
 use shoal_cuts::{Answer, Awaited, Compaction, End, Place, Step, Survey};
-use shoal_metadata::Purpose;
+use shoal_metadata::{Fact, Purpose};
 use tokio::time::{Instant, sleep};
 
 use super::intake::place_of;
@@ -26,6 +26,7 @@ const BACKLOG: Duration = Duration::from_secs(5);
 const BACKOFF: Duration = Duration::from_millis(200);
 /// Each trim of a partition is a decision of the target's controller.
 const BETWEEN_TRIMS: Duration = Duration::from_secs(10);
+pub(super) const UNANSWERED: &str = "a request of the cut is not answered";
 const VOID: &str =
     "the source keeps deleting or compacting records before they are copied, or its leaders keep changing";
 
@@ -47,6 +48,8 @@ struct Attempt {
     serial: u64,
     /// The source's, as they were last read.
     ends: BTreeMap<Place, Offset>,
+    /// Once the commits have been read, when to look whether any has gone back.
+    rewinds_due: Option<Instant>,
 }
 
 impl Attempt {
@@ -59,7 +62,16 @@ impl Session {
     /// One attempt. It gives `false` if that was void.
     pub(crate) async fn take_cut(&self, cutting: &mut Cutting) -> Result<bool> {
         let (began, arrived) = (Instant::now(), self.target.arrivals().await);
-        let mut attempt = Attempt { began, listed: began, arrived, serial: 0, ends: BTreeMap::new() };
+        let mut attempt =
+            Attempt { began, listed: began, arrived, serial: 0, ends: BTreeMap::new(), rewinds_due: None };
+        let outcome = self.take_steps(&mut attempt, cutting).await;
+        if !matches!(outcome, Ok(true)) && attempt.rewinds_due.is_some() {
+            self.copy_rewinds(cutting).await;
+        }
+        outcome
+    }
+
+    async fn take_steps(&self, attempt: &mut Attempt, cutting: &mut Cutting) -> Result<bool> {
         self.intake.writer().begin_cut(SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as i64);
         loop {
             let step = self.intake.writer().step();
@@ -71,7 +83,7 @@ impl Session {
                 }
                 _ => false,
             };
-            match self.take_step(step, &mut attempt, cutting).await {
+            match self.take_step(step, attempt, cutting).await {
                 Ok(answer) => self.intake.writer().handle(answer),
                 Err(_) if is_read && self.leave_out_deleted().await? => {}
                 Err(error) => return Err(error),
@@ -97,6 +109,7 @@ impl Session {
             }
             Step::ReadCommits => {
                 cutting.groups = source.groups().await?;
+                attempt.rewinds_due = Some(Self::first_look_for_rewinds());
                 Answer::Done
             }
             Step::ReadStarts(places) => {
@@ -136,6 +149,11 @@ impl Session {
             Step::LookAtCopies => {
                 if self.intake.writer().awaited().is_some() {
                     attempt.pause().await;
+                    self.look_for_rewinds(
+                        cutting,
+                        attempt.rewinds_due.as_mut().expect("they are read first"),
+                    )
+                    .await;
                 }
                 if attempt.listed.elapsed() > (attempt.began.elapsed() / 4).clamp(PAUSES[1], BETWEEN_PLANS) {
                     _ = self.leave_out_deleted().await;
@@ -143,7 +161,14 @@ impl Session {
                 }
                 Answer::Joined(self.flow.joined().map(|(key, epoch)| (place_of(&key), epoch)).collect())
             }
-            Step::RecordCut(cut) => target.record_cut(&cut, attempt.serial).await.map(|()| Answer::Done)?,
+            Step::RecordCut(cut) => {
+                target.record_cut(&cut, attempt.serial).await?;
+                let plan = self.last_plan();
+                if plan.saw_all && !plan.target.view.saw_all.contains(&target.term()) {
+                    target.note_facts(vec![Fact::SawAll]).await?;
+                }
+                Answer::Done
+            }
             Step::WriteCommits(cut, places) => {
                 self.intake.has_more.notify_one();
                 // A commit beyond the end would skip what is written after the promotion.
@@ -291,7 +316,7 @@ impl Session {
                 )
             }
             (_, Some(words)) => words,
-            (_, None) => "a request of the cut is not answered".into(),
+            (_, None) => UNANSWERED.into(),
         }
     }
 }

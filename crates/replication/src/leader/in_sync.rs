@@ -3,6 +3,7 @@
 
 use std::time::Duration;
 
+use shoal_base::failover::MOST_FOLLOWER_LAG;
 use shoal_base::{Moment, mark};
 use shoal_metadata::{ReplicaState, Task};
 use smallvec::SmallVec;
@@ -11,10 +12,12 @@ use super::Leader;
 use super::progress::{Feed, Progress};
 use crate::asks::Asks;
 use crate::context::Context;
+use crate::link::Peer;
 use crate::message::{FromLeader, Message};
 use crate::notice::Refusal;
 use crate::timeouts::{
-    ASK_AGAIN, ASK_AGAIN_AT_LEISURE, LOST_FOR_GOOD, NEW_SESSION, PROMPT, SLOW, UNREACHABLE, WRITE_TIMEOUT,
+    ASK_AGAIN, ASK_AGAIN_AT_LEISURE, LOST_FOR_GOOD, NEW_SESSION, PROMPT, REVIEW, SLOW, UNREACHABLE,
+    WRITE_TIMEOUT,
 };
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -36,20 +39,24 @@ impl Leader {
         }
         self.tell_high_watermark(cx);
         self.give_up_if_stuck(cx, &lags);
+        self.count_unsent(cx);
 
         // An arriving copy that still answers confirms no write.
         let mut awaited = self.followers.iter().zip(&lags).filter(|(follower, _)| follower.counts());
         let is_unreachable = |(follower, &lag): (&Progress, _)| {
-            self.writes.stuck && lag > UNREACHABLE && !is_fed(cx, follower)
+            self.writes.stuck && lag > cx.clock.unreachable() && !is_fed(cx, follower)
                 || lag > SLOW && is_lost(cx, follower)
         };
         let alone = (self.writes.stuck || awaited.clone().next().is_some()) && awaited.all(is_unreachable);
         // What cost the cluster its controller may have silenced every link, and a successor's too.
-        let is_our_fault = alone && cx.now.at - cx.broker.controller_since > UNREACHABLE;
+        let is_our_fault = alone && cx.now.at - cx.broker.controller_since > cx.clock.unreachable();
         if is_our_fault && self.followers.has_successor() && self.proposer.asked.again(cx) {
             asks.resignations.push((self.id, self.epoch));
         } else if self.proposer.proposal.is_some()
-            && self.proposer.asked.again_after(cx, self.pause_between_asks(&lags))
+            && self
+                .proposer
+                .asked
+                .again_after(cx, self.pause_between_asks(&lags) + 2 * cx.clock.round_trip.usual)
         {
             asks.proposals.extend(self.proposer.proposal.as_deref().cloned());
         } else if self.proposer.proposal.is_none()
@@ -173,12 +180,20 @@ impl Leader {
         // A third copy is worth waiting for. Whether one broker is to blame is for the controller to say.
         let longest = cx.image.settings().longest_follower_lag;
         // A follower can be on time in each of a write's two rounds, and still have it fail.
-        let is_write_failing = self.writes.longest_wait(cx.now.at) > WRITE_TIMEOUT - SLOW;
+        let is_write_failing = self.writes.fail_within(cx.now.at, SLOW);
+        let usual = if follower.is_in_sync() { Duration::ZERO } else { self.queue_of_the_in_sync(cx) };
         let timeouts = match (follower.replica_state, &follower.feed) {
+            (ReplicaState::Trusted, Feed::Streaming { .. })
+                if lag >= SLOW && shares_an_overload(cx, follower) =>
+            {
+                2 * longest
+            }
             (ReplicaState::Trusted, Feed::Streaming { .. }) if is_write_failing => longest.min(SLOW),
             (ReplicaState::Trusted, Feed::Streaming { .. }) => longest,
-            (ReplicaState::Trusted, Feed::None) if !follower.is_full => longest.min(NEW_SESSION),
-            _ => SLOW,
+            (ReplicaState::Trusted, Feed::None) if !follower.is_full => {
+                longest.min(NEW_SESSION + cx.clock.round_trip.longest)
+            }
+            _ => SLOW + 2 * usual,
         };
         if !follower.live || lag >= timeouts || follower.is_damaged {
             return Fitness::Unfit;
@@ -205,13 +220,21 @@ impl Leader {
                 let now = cx.now.at;
                 let welcome =
                     needed || cx.broker.links.peer(follower.broker).is_some_and(|p| !p.is_on_probation(now));
-                let close = at_the_tail && lag < PROMPT && follower.durability.records.synced.is_some();
+                let close =
+                    at_the_tail && lag < PROMPT + usual && follower.durability.records.synced.is_some();
                 // A demoted broker may be slow only at work that no write waits for.
                 let allowed = serving || needed && cx.is_sidelined(follower.broker);
                 mark!("replication: a demoted follower is needed in the ISR", if allowed && !serving && close);
                 if allowed && welcome && close { fit_or_nearly } else { Fitness::Unfit }
             }
         }
+    }
+
+    /// How long busy followers in the ISR take. Another that takes as long keeps no write waiting for longer.
+    fn queue_of_the_in_sync(&self, cx: &mut Context) -> Duration {
+        let queue_of = |follower: &Progress| Some(cx.broker.links.peer(follower.broker)?.dues.balance.queue);
+        let longest = self.followers.iter().filter(|it| it.is_in_sync()).filter_map(queue_of).max();
+        longest.unwrap_or_default().min(MOST_FOLLOWER_LAG / 2)
     }
 
     /// A log that cannot be repaired may hold the second copy of some record, so it is cut only once the others
@@ -244,25 +267,67 @@ impl Leader {
         let counted = self.followers.iter().zip(lags).filter(|(follower, _)| follower.counts());
         // A follower's lag starts afresh when it restarts or when we stall, and a client's wait does not.
         let oldest_write = self.writes.longest_wait(cx.now.at);
-        let followers_lag = counted.map(|(_, &lag)| lag).max().unwrap_or_default();
+        let followers_lag = counted.clone().map(|(_, &lag)| lag).max().unwrap_or_default();
         let own_lag = self.own.lag(&cx.clock).unwrap_or_default();
         let is_overdue = followers_lag.max(own_lag).max(oldest_write) > WRITE_TIMEOUT;
         self.writes.write_stall.review(cx.now.at, is_overdue);
-        self.writes.stuck = self.followers.isr_size() < self.followers.safe_isr || is_overdue;
+        // A quiet partition's write may be far back in the queue of a link that delivers.
+        let mut is_queued = |follower: &Progress| is_queued(cx, follower);
+        let is_in_a_queue = is_overdue
+            && own_lag <= WRITE_TIMEOUT
+            && counted.clone().any(|(follower, _)| is_queued(follower))
+            && counted.clone().all(|(follower, &lag)| lag <= WRITE_TIMEOUT || is_queued(follower));
+        let makes_progress = is_in_a_queue || cx.now.at - self.writes.moved_at <= WRITE_TIMEOUT;
+        mark!("replication: a write waits on while its partition makes progress", if is_overdue && makes_progress);
+        self.writes.stuck =
+            self.followers.isr_size() < self.followers.safe_isr || is_overdue && !makes_progress;
         if self.writes.stuck {
             // The answer must agree with the ISR that clients are told, in which a fenced or full follower can stay.
             let is_too_small = self.followers.isr_size() < self.followers.min_isr;
             let refusal = if is_too_small { Refusal::TooFewReplicasAfterAppend } else { Refusal::Overdue };
             self.fail_waiting(cx, refusal);
+        } else if is_overdue {
+            self.writes.expire(cx);
+        }
+    }
+
+    /// A partition that is stuck takes no more, and must not hold back the others that share its follower.
+    fn count_unsent(&mut self, cx: &mut Context) {
+        let log_end = cx.log(self.id).end();
+        for follower in self.followers.iter_mut().filter(|follower| follower.unsent > 0) {
+            if !follower.counts() || matches!(follower.feed, Feed::Streaming { sent, .. } if sent == log_end)
+            {
+                follower.unsent = 0;
+            } else if let Some(peer) = cx.broker.links.peer(follower.broker).filter(|_| !self.writes.stuck) {
+                peer.dues.unsent += follower.unsent;
+            }
         }
     }
 }
 
-/// How long a follower has kept this partition waiting. A link that is already silent need not be waited
-/// out again for each partition.
+/// How long a follower has kept this partition waiting, beyond the two round trips that any would take. A link that is
+/// already silent or jammed need not be waited out again for each partition.
 fn lag(cx: &mut Context, follower: &Progress) -> Duration {
     let Some(lag) = follower.durability.lag(&cx.clock) else { return Duration::ZERO };
-    cx.broker.links.peer(follower.broker).map_or(lag, |peer| lag.max(peer.silence(&cx.clock)))
+    let usual = 2 * cx.clock.round_trip.usual;
+    let Some(peer) = cx.broker.links.peer(follower.broker) else { return lag.saturating_sub(usual) };
+    let jammed_for = if peer.dues.balance.is_jammed { cx.clock.since(Moment::START) } else { Duration::ZERO };
+    lag.max(peer.silence(&cx.clock)).saturating_sub(usual).max(jammed_for.min(WRITE_TIMEOUT + REVIEW))
+}
+
+/// Whether it confirms batches behind a long queue, as other peers do too. To drop it would only add its catching up to the load.
+fn shares_an_overload(cx: &mut Context, follower: &Progress) -> bool {
+    let now = cx.now.at;
+    let delivers = |peer: &mut Peer| peer.dues.confirmed_at.is_some_and(|at| now - at < MOST_FOLLOWER_LAG);
+    let is_busy = |peer: &&mut Peer| peer.dues.balance.queue >= SLOW;
+    cx.broker.links.peer(follower.broker).filter(is_busy).is_some_and(delivers)
+        && 2 * cx.broker.links.peers().filter(is_busy).count() > cx.broker.links.peers().count().clamp(2, 6)
+}
+
+fn is_queued(cx: &mut Context, follower: &Progress) -> bool {
+    let peer = cx.broker.links.peer(follower.broker);
+    matches!(follower.feed, Feed::Streaming { .. })
+        && peer.is_some_and(|peer| peer.delivers_late(cx.now.at, WRITE_TIMEOUT - SLOW))
 }
 
 /// A follower that is in session and still talks to us is overloaded, and would be for any other leader too.

@@ -195,6 +195,11 @@ impl Channels {
         }
     }
 
+    /// See [`Stream::give_up_after`].
+    pub fn give_up_after(&mut self, patience: Duration) {
+        self.open.values_mut().for_each(|open| _ = open.channel.framed.stream.give_up_after(patience));
+    }
+
     /// Only queues the frame. One for a channel that has ended is dropped.
     pub fn send(&mut self, id: u64, frame: &Frame) {
         if let Some(channel) = self.activate(id) {
@@ -225,6 +230,12 @@ impl Channels {
 
     pub fn unwritten_bytes(&self, id: u64) -> usize {
         self.open.get(&id).map_or(0, |open| open.channel.unwritten_bytes())
+    }
+
+    /// The same, with what waits in the kernel. `None` if nothing is on its way.
+    pub fn backlog(&self, id: u64) -> Option<usize> {
+        let channel = &self.open.get(&id).filter(|_| !self.is_acknowledged(id))?.channel;
+        Some(channel.unwritten_bytes() + channel.framed.stream.unsent_bytes())
     }
 
     pub fn peer(&self, id: u64) -> Option<Incarnation> {

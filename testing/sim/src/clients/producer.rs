@@ -270,8 +270,15 @@ impl Producer {
                 if self.take_answer(broker, first, sent, &answer).is_ok() {
                     return self.route.worked();
                 }
-                if self.hear_out(broker).await && self.was_evicted {
+                let has_heard_all = self.hear_out(broker).await;
+                if has_heard_all && self.was_evicted {
                     return;
+                }
+                // As stock clients do, it fills a gap on the same connection.
+                let message = answer.responses[0].partition_responses[0].error_message.as_deref();
+                if has_heard_all && message == Some(shoal_api::GAP_MESSAGE) {
+                    self.take_back();
+                    return self.sim.sleep(REFRESH).await;
                 }
                 let hint = answer.responses[0].partition_responses[0].current_leader.leader_id.0;
                 (hint >= 0).then_some(BrokerId(hint))
@@ -373,7 +380,11 @@ impl Producer {
             let is_gap = error == ResponseError::OutOfOrderSequenceNumber
                 || answer.error_message.as_deref() == Some(shoal_api::GAP_MESSAGE);
             let has_forgotten = world.checks.excuses.was_reverted(broker) && error.is_retriable();
-            let is_wrong = if is_gap { sent.in_turn && !has_forgotten } else { !error.is_retriable() };
+            // A log that has evicted the producer, or let it expire, has it show that this batch is its earliest.
+            let must_repeat =
+                error.is_retriable() && (world.checks.ledger.allows_evictions || !world.skipped.is_zero());
+            let is_wrong =
+                if is_gap { sent.in_turn && !has_forgotten && !must_repeat } else { !error.is_retriable() };
             // Our timestamps are right, and it takes a majority of wrong clocks to refuse them, or the only one.
             let clocks = &world.checks.ledger.clocks;
             let is_misled = error == ResponseError::InvalidTimestamp
