@@ -147,6 +147,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [check-of-clients-0.5.0](check-of-clients-0.5.0.md): one of stock clients, their groups and their admin calls.
 - [check-of-founding-and-copies](check-of-founding-and-copies.md): one of founding, copied folders, upgrades and listeners.
 - [check-of-fences-and-clients](check-of-fences-and-clients.md): one of late requests, passwords and quotas.
+- [check-of-late-requests](check-of-late-requests.md): one of repeats as proof, with every stock client, and of retention on full disks.
 - [check-of-one-round-and-transfers](check-of-one-round-and-transfers.md): one of writes in one round, transfers, reads at followers, erasure and the policy of health.
 - [first-series](first-series.md): every benchmark run before the first release.
 - [release-0.4.0](release-0.4.0.md): the last checks, what failed in them, and what was not run.
