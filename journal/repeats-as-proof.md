@@ -40,4 +40,5 @@ librdkafka and KafkaJS ran the older cases of `transactions`. The cases of `aske
 ## Tests that changed
 
 Their raw clients sent each request once, over connections without a handshake, which is just what a late request looks like. `ByHand`, the API's `Cluster::ask` and the offsets of `late-offsets-join-the-next-transaction` now ask for the versions first.
-`ByHand`, the API's writers and the simulator's repeat a write on this one refusal. Three tests that asserted a late request to count now assert that it does not.
+`ByHand`, the API's writers and the simulator's repeat a write on this one refusal. Two tests and a case that asserted a late request to count now assert that it does not.
+[A check](check-of-late-requests.md) found seven of these changes weaker, and five have been tightened. Still, most raw clients now ask for the versions, and every habit of the simulator's writer bears the refusal. So only the API's tests and the cases reach the watch.

@@ -3,7 +3,7 @@
 Each has a file that tells how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. A bug's kind is (A) lost data, (B) a wrong answer,
 (C) a crash or hang, (D) a security hole, or (E) another broken promise. What is left of each is under [Known issues](../../docs/known-issues.md).
 
-## Fixed (823)
+## Fixed (831)
 
 - **Lost data:** [a-seed-outvotes-a-survivor](a-seed-outvotes-a-survivor.md), [abandoned-request](abandoned-request.md),
   [another-kafka-brokers-retention-empties-the-copy](another-kafka-brokers-retention-empties-the-copy.md),
@@ -58,8 +58,10 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [given-up-deletion-beside-a-held-creation](given-up-deletion-beside-a-held-creation.md), [given-up-group-deletion](given-up-group-deletion.md),
   [given-up-reset-of-a-share-group-undoes-a-later-one](given-up-reset-of-a-share-group-undoes-a-later-one.md),
   [group-that-moves-without-a-mirror-loses-its-place](group-that-moves-without-a-mirror-loses-its-place.md), [healthy-from-the-past](healthy-from-the-past.md),
+  [join-through-a-balancer-forks-the-cluster](join-through-a-balancer-forks-the-cluster.md),
   [kafka-without-topic-ids-is-promoted-empty](kafka-without-topic-ids-is-promoted-empty.md),
   [kafkajs-with-new-connections-loses-records](kafkajs-with-new-connections-loses-records.md),
+  [kafkajs-with-saramas-time-out-commits-a-part](kafkajs-with-saramas-time-out-commits-a-part.md),
   [keep-deletes-the-newer-of-two-backups](keep-deletes-the-newer-of-two-backups.md), [killed-in-recovery](killed-in-recovery.md),
   [lagging-follower-of-kafka-hides-confirmed-output](lagging-follower-of-kafka-hides-confirmed-output.md),
   [last-count-of-frames-is-lost](last-count-of-frames-is-lost.md), [last-decision-goes-unseen](last-decision-goes-unseen.md),
@@ -119,6 +121,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [reminder-makes-kafkajs-lose-records](reminder-makes-kafkajs-lose-records.md),
   [repeated-command-shortens-a-later-retention](repeated-command-shortens-a-later-retention.md),
   [replaced-copy-serves-an-aborted-record](replaced-copy-serves-an-aborted-record.md),
+  [restart-ages-records-after-an-unsteady-clock](restart-ages-records-after-an-unsteady-clock.md),
   [restart-ends-doubt-of-leap-forward](restart-ends-doubt-of-leap-forward.md),
   [restore-drops-a-released-groups-commit](restore-drops-a-released-groups-commit.md), [restore-drops-held-input](restore-drops-held-input.md),
   [restore-in-place-keeps-a-commit-past-the-end](restore-in-place-keeps-a-commit-past-the-end.md),
@@ -229,7 +232,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [late-writes-outlast-their-leader](late-writes-outlast-their-leader.md),
   [leader-without-the-listener-is-described](leader-without-the-listener-is-described.md), [lease-outlasts-a-suspension](lease-outlasts-a-suspension.md),
   [librdkafkas-aborted-write-joins-the-next-transaction](librdkafkas-aborted-write-joins-the-next-transaction.md), [long-key-refused](long-key-refused.md),
-  [loss-alarm-comes-after-the-disk-is-well](loss-alarm-comes-after-the-disk-is-well.md), [lost-assignment](lost-assignment.md),
+  [loss-alarm-comes-after-the-disk-is-well](loss-alarm-comes-after-the-disk-is-well.md),
+  [losses-read-calls-sound-records-damaged](losses-read-calls-sound-records-damaged.md), [lost-assignment](lost-assignment.md),
   [lost-file-shows-a-hidden-batch](lost-file-shows-a-hidden-batch.md), [made-up-tombstone-tears-a-transaction](made-up-tombstone-tears-a-transaction.md),
   [maintenance-gives-leave-that-it-should-refuse](maintenance-gives-leave-that-it-should-refuse.md),
   [mirror-drops-share-groups-in-silence](mirror-drops-share-groups-in-silence.md),
@@ -314,7 +318,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [deleted-topic-stops-all-compaction](deleted-topic-stops-all-compaction.md), [deletion-on-full-disk-hangs](deletion-on-full-disk-hangs.md),
   [demoted-while-moving](demoted-while-moving.md), [deposed-leader-awaits-an-answer](deposed-leader-awaits-an-answer.md),
   [drain-of-a-live-broker-never-ends](drain-of-a-live-broker-never-ends.md), [drain-waits-for-ever](drain-waits-for-ever.md),
-  [emptied-batch-makes-old-kafka-python-throw](emptied-batch-makes-old-kafka-python-throw.md), [far-admin-row-times-out](far-admin-row-times-out.md),
+  [emptied-batch-makes-old-kafka-python-throw](emptied-batch-makes-old-kafka-python-throw.md),
+  [explicit-franz-go-waits-after-each-abort](explicit-franz-go-waits-after-each-abort.md), [far-admin-row-times-out](far-admin-row-times-out.md),
   [few-files](few-files.md), [folder-object-stops-all-emptying](folder-object-stops-all-emptying.md), [follow-after-grow](follow-after-grow.md),
   [follow-recreated](follow-recreated.md), [follower-strands-a-consumer-of-uploaded-records](follower-strands-a-consumer-of-uploaded-records.md),
   [forced-leader-at-a-standby-bars-its-promotion](forced-leader-at-a-standby-bars-its-promotion.md),
@@ -330,6 +335,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [idle-voters-cannot-elect](idle-voters-cannot-elect.md), [interface-made-anew](interface-made-anew.md),
   [kafka-3-on-zookeeper-cannot-be-mirrored](kafka-3-on-zookeeper-cannot-be-mirrored.md),
   [kafka-go-stops-at-emptied-batches](kafka-go-stops-at-emptied-batches.md),
+  [kafkajs-cannot-commit-after-its-second-reconnection](kafkajs-cannot-commit-after-its-second-reconnection.md),
   [kafkajs-cannot-read-a-whole-partition-without-a-controller](kafkajs-cannot-read-a-whole-partition-without-a-controller.md),
   [kafkajs-is-shut-out-without-a-controller](kafkajs-is-shut-out-without-a-controller.md),
   [kafkajs-stops-at-emptied-batches](kafkajs-stops-at-emptied-batches.md), [kafkajs-stops-reading-after-a-cut](kafkajs-stops-reading-after-a-cut.md),
@@ -346,12 +352,14 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [moved-cluster-never-uploads-to-a-store-with-hiccups](moved-cluster-never-uploads-to-a-store-with-hiccups.md), [moving-leader-stays](moving-leader-stays.md),
   [name-stays-held-after-its-broker-is-back](name-stays-held-after-its-broker-is-back.md),
   [new-config-value-stops-the-controller](new-config-value-stops-the-controller.md),
+  [new-leader-forgets-a-shortened-retention](new-leader-forgets-a-shortened-retention.md),
   [new-leader-of-a-newly-tiered-topic-needs-the-store](new-leader-of-a-newly-tiered-topic-needs-the-store.md),
   [new-producer-waits-for-a-partition-with-nothing-open](new-producer-waits-for-a-partition-with-nothing-open.md),
   [new-topics-stall-a-group-with-patterns](new-topics-stall-a-group-with-patterns.md), [new-voter-is-not-answered](new-voter-is-not-answered.md),
   [no-controller-unexplained](no-controller-unexplained.md), [no-start-without-room](no-start-without-room.md), [nobody-fences](nobody-fences.md),
   [nobody-freezes](nobody-freezes.md), [odd-answer-to-a-deletion-ends-brokers](odd-answer-to-a-deletion-ends-brokers.md),
   [odd-session-hangs-broker](odd-session-hangs-broker.md), [old-broker-answers-a-detour](old-broker-answers-a-detour.md),
+  [older-sarama-fails-its-transaction-after-an-abort](older-sarama-fails-its-transaction-after-an-abort.md),
   [one-cut-link-holds-readers-past-the-time-out](one-cut-link-holds-readers-past-the-time-out.md),
   [one-cut-link-stops-dead-letters](one-cut-link-stops-dead-letters.md),
   [one-offset-delete-stalls-the-coordinator](one-offset-delete-stalls-the-coordinator.md),
@@ -544,9 +552,9 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [slow-crowd-stalls-a-quick-producer](slow-crowd-stalls-a-quick-producer.md), [sometimes-in-time](sometimes-in-time.md),
   [starved-failover-is-late](starved-failover-is-late.md), [unlisted-client-waits](unlisted-client-waits.md).
 
-## Tried without success (6)
+## Tried without success (7)
 
-- **Wrong answers:** [abandoned-commit](abandoned-commit.md).
+- **Wrong answers:** [abandoned-commit](abandoned-commit.md), [renamed-sarama-passes-for-kafkajs](renamed-sarama-passes-for-kafkajs.md).
 - **Crashes and hangs:** [concurrent-kafkajs-is-refused-for-good](concurrent-kafkajs-is-refused-for-good.md),
   [consumer-stands-still-after-a-whole-restart](consumer-stands-still-after-a-whole-restart.md),
   [only-the-last-broker-is-listed](only-the-last-broker-is-listed.md).
@@ -559,16 +567,14 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [refused-voter-cannot-stand-in](refused-voter-cannot-stand-in.md), [two-of-three-return-in-vain](two-of-three-return-in-vain.md),
   [wiped-plus-dead-stops](wiped-plus-dead-stops.md).
 
-## There was no time for these (76)
+## There was no time for these (73)
 
 - **Lost data:** [backup-prunes-the-last-copy-of-given-up-records](backup-prunes-the-last-copy-of-given-up-records.md),
   [claim-accepts-a-garbled-copy](claim-accepts-a-garbled-copy.md),
   [clean-restarts-give-up-jobs-of-several-leaders](clean-restarts-give-up-jobs-of-several-leaders.md),
   [clone-with-its-memory-is-the-original](clone-with-its-memory-is-the-original.md),
   [given-up-change-undoes-a-later-one](given-up-change-undoes-a-later-one.md),
-  [join-through-a-balancer-forks-the-cluster](join-through-a-balancer-forks-the-cluster.md),
   [position-without-an-epoch-skips-new-records](position-without-an-epoch-skips-new-records.md),
-  [restart-ages-records-after-an-unsteady-clock](restart-ages-records-after-an-unsteady-clock.md),
   [reverted-machine-stays-trusted](reverted-machine-stays-trusted.md), [rollback-unseen](rollback-unseen.md),
   [stock-client-repeats-a-deletion-unnoticed](stock-client-repeats-a-deletion-unnoticed.md),
   [store-on-record-is-removed-all-the-same](store-on-record-is-removed-all-the-same.md), [unseen-damage-is-a-second-disk](unseen-damage-is-a-second-disk.md),
@@ -582,9 +588,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [history-lost-before-version-12](history-lost-before-version-12.md),
   [kafka-python-describes-a-topic-without-its-configs](kafka-python-describes-a-topic-without-its-configs.md),
   [kafka-python-lists-no-groups-of-a-broker-that-is-back](kafka-python-lists-no-groups-of-a-broker-that-is-back.md),
-  [librdkafka-lists-some-groups-without-an-error](librdkafka-lists-some-groups-without-an-error.md),
-  [losses-read-calls-sound-records-damaged](losses-read-calls-sound-records-damaged.md), [new-epoch-stores-twice](new-epoch-stores-twice.md),
-  [no-alert-fires-when-every-pod-is-gone](no-alert-fires-when-every-pod-is-gone.md), [renamed-sarama-passes-for-kafkajs](renamed-sarama-passes-for-kafkajs.md),
+  [librdkafka-lists-some-groups-without-an-error](librdkafka-lists-some-groups-without-an-error.md), [new-epoch-stores-twice](new-epoch-stores-twice.md),
+  [no-alert-fires-when-every-pod-is-gone](no-alert-fires-when-every-pod-is-gone.md),
   [reset-at-a-late-coordinator-is-cut-back](reset-at-a-late-coordinator-is-cut-back.md),
   [timed-out-commit-of-librdkafka-undoes-a-later-one](timed-out-commit-of-librdkafka-undoes-a-later-one.md),
   [unmet-drill-passes-for-a-forgotten-past](unmet-drill-passes-for-a-forgotten-past.md).
@@ -604,6 +609,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [restore-ends-a-quiet-idempotent-producer](restore-ends-a-quiet-idempotent-producer.md),
   [restore-of-a-tiered-topic-fills-the-disks](restore-of-a-tiered-topic-fills-the-disks.md),
   [share-group-with-an-old-name-stops-a-restore](share-group-with-an-old-name-stops-a-restore.md),
+  [shortened-retention-frees-nothing-before-the-raise](shortened-retention-frees-nothing-before-the-raise.md),
   [source-that-commits-by-interval-never-commits](source-that-commits-by-interval-never-commits.md),
   [static-member-and-rebalance-wait-for-each-other](static-member-and-rebalance-wait-for-each-other.md),
   [static-member-that-restarts-amid-a-handover-orphans-partitions](static-member-that-restarts-amid-a-handover-orphans-partitions.md),

@@ -1,14 +1,6 @@
 # new-leader-forgets-a-shortened-retention
 
-**Status:** open, no time. **Kind:** C.
-
-**Feature:** transactions. **Title:** A new leader forgets that retention was shortened on full disks.
-
-**What is left:** If a leader crashes just after its retention was shortened on full disks, the next waits for an open transaction, at most until that times out.
-
-**Met:** in rare faults.
-
-**Test:** `new-leader-forgets-a-shortened-retention`.
+**Status:** fixed. **Kind:** C.
 
 **Found by:** an independent check of the fixes to transactions and the store.
 
@@ -16,4 +8,8 @@
 
 **The cause.** `shortened_at` is in the leader's memory, and is set only at the moment of the change. It must now last until a review has asked the coordinator, which comes every 2 s.
 
-**A fix to try.** Keep the wish in the metadata, or let every replica note it.
+**The fix.** A leader that is stopped for lack of room takes the retention for shortened, as far as the transactions of earlier leaders go.
+
+**The tests.** The case of this name.
+
+**The cost.** A transaction that has outlasted both its retention and its leader is aborted early on full disks, even if nobody has asked for room.

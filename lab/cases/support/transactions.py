@@ -158,7 +158,7 @@ class ByHand:
     """The old flow, at a cluster of one."""
 
     def __init__(self, name, user=None):
-        self.name, self.user, self.sequence = name, user, 0
+        self.name, self.user, self.sequence, self.has_aborted = name, user, 0, False
         self.link = self.connect()
         until(20, lambda: self.call(10, 1, string(name) + b"\1").take("ih")[1] == 0)
         self.producer = until(
@@ -179,10 +179,12 @@ class ByHand:
     def write(self, value, attributes=TRANSACTIONAL, key=None):
         records = batch_of([(key, value)], producer=(*self.producer, self.sequence), attributes=attributes)
         request = string(self.name) + pack("hi", -1, 5000) + about("t", blob(records))
-        if (error := self.call(0, 3, request).partition("h")) == 19:  # The first write after an abort must come twice.
+        if (error := self.call(0, 3, request).partition("h")) == 19 and self.has_aborted:  # It must come twice.
             error = self.call(0, 3, request).partition("h")
         self.sequence += not error
+        self.has_aborted &= bool(error)
         return error
 
     def end(self, commit):
+        self.has_aborted |= not commit
         return self.call(26, 0, string(self.name) + pack("qh?", *self.producer, commit)).take("4xh")

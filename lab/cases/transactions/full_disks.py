@@ -30,8 +30,8 @@ def full_disks_tear_a_confirmed_commit(cluster):
     try:
         writer.produce("u", "credit", partition=0), writer.commit_transaction(30)
         outcome, whole = "committed", ["debit", "credit"]
-    except KafkaException:
-        assert FAULT, "the commit fails with room on the disks"
+    except KafkaException as error:
+        assert FAULT and error.args[0].name() == "_FENCED", f"the commit fails with {error}"
         outcome, whole = "refused", []
     time.sleep(2)
     got = [

@@ -133,9 +133,10 @@ fn committed_reads_stop_at_an_open_transaction_and_leave_out_an_aborted_one() {
     cluster.write(0, &small());
     assert_eq!(cluster.stable(), (vec![], 0, 2));
     cluster.mark(marker(0, 1, false));
-    cluster.begin(1, 0, permit(2));
+    let client = cluster.connect(0);
+    cluster.write_in(2, client, 1, 5);
     assert_eq!(cluster.stable(), (vec![1, 2], 3, 4));
-    cluster.mark(marker(1, 2, true));
+    cluster.mark(marker(0, 2, true));
     assert_eq!(cluster.stable(), (vec![1, 2, 3, 4], 5, 5));
     assert_eq!(fetched(&cluster.ask(0, 12, &fetch(&[(0, 0)])))[0].2, [0, 1, 2, 3, 4]);
 }

@@ -1,5 +1,6 @@
 //! Producers that keep their epoch through an abort, and use its sequences again.
 
+use shoal_base::marks;
 use shoal_kafka_codec::messages::ApiVersionsRequest;
 use shoal_metadata::Settings;
 
@@ -12,7 +13,7 @@ const AGAIN: Outcome = Some(Err(ErrorCode::NotEnoughReplicas));
 
 impl Cluster {
     /// A write of the transaction with this number, in epoch 0. `None` if it gets no answer.
-    fn write_in(&mut self, number: u64, client: Client, first: i32, bytes: usize) -> Outcome {
+    pub(super) fn write_in(&mut self, number: u64, client: Client, first: i32, bytes: usize) -> Outcome {
         let sequence = Sequence { producer: ID, epoch: 0, first, last: first };
         let mut batch = batch(&[1], bytes, Codec::None, Some(sequence));
         batch.set_transactional();
@@ -21,8 +22,10 @@ impl Cluster {
 
     /// As a client that is still there, it repeats a write that may be a late one.
     fn send_in(&mut self, number: u64, over: (Client, i16), request: ProduceRequest) -> Outcome {
+        let asked = || marks::times_reached("api: the first write after an abort must come again");
+        let before = asked();
         match self.send_once(number, over, request.clone()) {
-            AGAIN => self.send_once(number, over, request),
+            AGAIN if asked() > before => self.send_once(number, over, request),
             outcome => outcome,
         }
     }

@@ -251,6 +251,8 @@ fn other_offsets_that_kafkajs_gave_up_do_not_pass_for_a_repeat() {
 #[test]
 fn the_same_offsets_that_kafkajs_gave_up_twice_give_way_to_its_own() {
     assert_eq!(offset_after_two_that_were_given_up([50, 50], true), Ok(-1));
+    // KafkaJS adds a group only in order to send offsets, so without others these two were its own and their repeat.
+    assert_eq!(offset_after_two_that_were_given_up([50, 50], false), Ok(50));
 }
 
 /// The offset of the first of two sets that arrive after an abort. The first comes twice.
@@ -387,7 +389,10 @@ fn end_counts_after_a_move_away_and_back(client_id: &'static str, was_used: bool
             cluster.wait(1000);
             added(&cluster.receive::<AddPartitionsToTxnRequest>(own, 1).unwrap())
         };
-        add().or_else(|_| add()).unwrap();
+        if client_id == "sarama" {
+            assert_eq!(add(), Err(CoordinatorLoadInProgress));
+        }
+        add().unwrap();
     }
     cluster.hand_over(cluster.home(), Some(0));
     producer.end(cluster, true).unwrap();
@@ -396,6 +401,8 @@ fn end_counts_after_a_move_away_and_back(client_id: &'static str, was_used: bool
     if is_repeated {
         cluster.call(own, 0, &ApiVersionsRequest::default());
         end_in_version(&producer, cluster, own, 1);
+        let refusal = cluster.receive::<EndTxnRequest>(own, 1).unwrap().error_code;
+        assert_eq!((outcome(refusal), cluster.readable(0)), (Err(CoordinatorLoadInProgress), (0, true)));
     }
     end_in_version(&producer, cluster, own, 1);
     cluster.readable(0) != (0, true)
