@@ -3,7 +3,7 @@
 Each has a file that tells how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. A bug's kind is (A) lost data, (B) a wrong answer,
 (C) a crash or hang, (D) a security hole, or (E) another broken promise. What is left of each is under [Known issues](../../docs/known-issues.md).
 
-## Fixed (831)
+## Fixed (830)
 
 - **Lost data:** [a-seed-outvotes-a-survivor](a-seed-outvotes-a-survivor.md), [abandoned-request](abandoned-request.md),
   [another-kafka-brokers-retention-empties-the-copy](another-kafka-brokers-retention-empties-the-copy.md),
@@ -352,7 +352,6 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [moved-cluster-never-uploads-to-a-store-with-hiccups](moved-cluster-never-uploads-to-a-store-with-hiccups.md), [moving-leader-stays](moving-leader-stays.md),
   [name-stays-held-after-its-broker-is-back](name-stays-held-after-its-broker-is-back.md),
   [new-config-value-stops-the-controller](new-config-value-stops-the-controller.md),
-  [new-leader-forgets-a-shortened-retention](new-leader-forgets-a-shortened-retention.md),
   [new-leader-of-a-newly-tiered-topic-needs-the-store](new-leader-of-a-newly-tiered-topic-needs-the-store.md),
   [new-producer-waits-for-a-partition-with-nothing-open](new-producer-waits-for-a-partition-with-nothing-open.md),
   [new-topics-stall-a-group-with-patterns](new-topics-stall-a-group-with-patterns.md), [new-voter-is-not-answered](new-voter-is-not-answered.md),
@@ -552,12 +551,12 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [slow-crowd-stalls-a-quick-producer](slow-crowd-stalls-a-quick-producer.md), [sometimes-in-time](sometimes-in-time.md),
   [starved-failover-is-late](starved-failover-is-late.md), [unlisted-client-waits](unlisted-client-waits.md).
 
-## Tried without success (7)
+## Tried without success (8)
 
 - **Wrong answers:** [abandoned-commit](abandoned-commit.md), [renamed-sarama-passes-for-kafkajs](renamed-sarama-passes-for-kafkajs.md).
 - **Crashes and hangs:** [concurrent-kafkajs-is-refused-for-good](concurrent-kafkajs-is-refused-for-good.md),
   [consumer-stands-still-after-a-whole-restart](consumer-stands-still-after-a-whole-restart.md),
-  [only-the-last-broker-is-listed](only-the-last-broker-is-listed.md).
+  [new-leader-forgets-a-shortened-retention](new-leader-forgets-a-shortened-retention.md), [only-the-last-broker-is-listed](only-the-last-broker-is-listed.md).
 - **Other broken promises:** [coarsened-ids-refuse-newcomers](coarsened-ids-refuse-newcomers.md),
   [damage-stops-a-new-partition-of-two-copies](damage-stops-a-new-partition-of-two-copies.md).
 

@@ -1,6 +1,14 @@
 # new-leader-forgets-a-shortened-retention
 
-**Status:** fixed. **Kind:** C.
+**Status:** open, tried. **Kind:** C.
+
+**Feature:** transactions. **Title:** A new leader forgets that retention was shortened on full disks.
+
+**What is left:** If a leader crashes just after its retention was shortened on full disks, the next waits for an open transaction, at most until that times out.
+
+**Met:** in rare faults.
+
+**Test:** `new-leader-forgets-a-shortened-retention`.
 
 **Found by:** an independent check of the fixes to transactions and the store.
 
@@ -8,8 +16,6 @@
 
 **The cause.** `shortened_at` is in the leader's memory, and is set only at the moment of the change. It must now last until a review has asked the coordinator, which comes every 2 s.
 
-**The fix.** A leader that is stopped for lack of room takes the retention for shortened, as far as the transactions of earlier leaders go.
+**What failed.** In 4ca3097db a leader that was stopped for room took the retention for shortened, as far as earlier leaders' transactions went. The case held. But that aborted transactions for whose room nobody had asked, which `on_full_disks_retention_waits_until_the_transaction_is_aborted_but_not_for_its_marker` forbids.
 
-**The tests.** The case of this name.
-
-**The cost.** A transaction that has outlasted both its retention and its leader is aborted early on full disks, even if nobody has asked for room.
+**A fix to try.** Keep the wish in the metadata, or let every replica note it.

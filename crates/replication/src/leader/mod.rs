@@ -68,7 +68,7 @@ pub struct Leader {
     delegation: Delegation,
     proposer: Proposer,
     deletion: Deletion,
-    /// Where the log ended when its retention was last shortened, or may have been, while it was stopped for lack of room.
+    /// Where the log ended when its retention was last shortened while it was stopped for lack of room.
     shortened_at: Offset,
     /// See [`Leading::obstructed_until`](crate::Leading::obstructed_until).
     pub obstructed_until: Offset,
@@ -358,10 +358,6 @@ impl Leader {
 
     pub fn handle_expired(&mut self, cx: &mut Context, mut expired: Cutoffs) {
         mark!("replication: retention waits for a transaction", if cx.log(self.id).spared_from() < expired.start);
-        // An earlier leader may have seen the retention shortened.
-        if self.is_stopped_for_room(cx) {
-            self.shortened_at = self.shortened_at.max(self.epoch_start);
-        }
         self.obstructed_until = expired.start.min(self.shortened_at);
         expired.start = expired.start.min(cx.log(self.id).spared_from());
         // The disks have the only copies of a bad object's records, and where a missing one began may be unknown.
@@ -378,14 +374,12 @@ impl Leader {
         let limits = |it: &Retention| (it.max_age.unwrap_or(Duration::MAX), it.max_bytes.unwrap_or(u64::MAX));
         let (log, (age, bytes)) = (cx.log(self.id), limits(new));
         let is_shorter = log.retention.as_ref().map(limits).is_some_and(|old| age < old.0 || bytes < old.1);
-        if is_shorter && self.is_stopped_for_room(cx) {
+        let is_stopped =
+            cx.disk.is_full || self.lacks_replicas() && self.followers.iter().any(|it| it.is_full);
+        if is_shorter && is_stopped {
             self.shortened_at = log.end();
         }
         self.obstructed_until = 0;
-    }
-
-    fn is_stopped_for_room(&self, cx: &Context) -> bool {
-        cx.disk.is_full || self.lacks_replicas() && self.followers.iter().any(|it| it.is_full)
     }
 
     pub fn handle_compacted(&mut self, cx: &mut Context) {
