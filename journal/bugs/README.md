@@ -60,8 +60,10 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [given-up-deletion-beside-a-held-creation](given-up-deletion-beside-a-held-creation.md), [given-up-group-deletion](given-up-group-deletion.md),
   [given-up-reset-of-a-share-group-undoes-a-later-one](given-up-reset-of-a-share-group-undoes-a-later-one.md),
   [group-that-moves-without-a-mirror-loses-its-place](group-that-moves-without-a-mirror-loses-its-place.md), [healthy-from-the-past](healthy-from-the-past.md),
+  [join-through-a-balancer-forks-the-cluster](join-through-a-balancer-forks-the-cluster.md),
   [kafka-without-topic-ids-is-promoted-empty](kafka-without-topic-ids-is-promoted-empty.md),
   [kafkajs-with-new-connections-loses-records](kafkajs-with-new-connections-loses-records.md),
+  [kafkajs-with-saramas-time-out-commits-a-part](kafkajs-with-saramas-time-out-commits-a-part.md),
   [keep-deletes-the-newer-of-two-backups](keep-deletes-the-newer-of-two-backups.md), [killed-in-recovery](killed-in-recovery.md),
   [lagging-follower-of-kafka-hides-confirmed-output](lagging-follower-of-kafka-hides-confirmed-output.md),
   [last-count-of-frames-is-lost](last-count-of-frames-is-lost.md), [last-decision-goes-unseen](last-decision-goes-unseen.md),
@@ -121,6 +123,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [reminder-makes-kafkajs-lose-records](reminder-makes-kafkajs-lose-records.md),
   [repeated-command-shortens-a-later-retention](repeated-command-shortens-a-later-retention.md),
   [replaced-copy-serves-an-aborted-record](replaced-copy-serves-an-aborted-record.md),
+  [restart-ages-records-after-an-unsteady-clock](restart-ages-records-after-an-unsteady-clock.md),
   [restart-ends-doubt-of-leap-forward](restart-ends-doubt-of-leap-forward.md),
   [restore-drops-a-released-groups-commit](restore-drops-a-released-groups-commit.md), [restore-drops-held-input](restore-drops-held-input.md),
   [restore-in-place-keeps-a-commit-past-the-end](restore-in-place-keeps-a-commit-past-the-end.md),
@@ -231,7 +234,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [late-writes-outlast-their-leader](late-writes-outlast-their-leader.md),
   [leader-without-the-listener-is-described](leader-without-the-listener-is-described.md), [lease-outlasts-a-suspension](lease-outlasts-a-suspension.md),
   [librdkafkas-aborted-write-joins-the-next-transaction](librdkafkas-aborted-write-joins-the-next-transaction.md), [long-key-refused](long-key-refused.md),
-  [loss-alarm-comes-after-the-disk-is-well](loss-alarm-comes-after-the-disk-is-well.md), [lost-assignment](lost-assignment.md),
+  [loss-alarm-comes-after-the-disk-is-well](loss-alarm-comes-after-the-disk-is-well.md),
+  [losses-read-calls-sound-records-damaged](losses-read-calls-sound-records-damaged.md), [lost-assignment](lost-assignment.md),
   [lost-file-shows-a-hidden-batch](lost-file-shows-a-hidden-batch.md), [made-up-tombstone-tears-a-transaction](made-up-tombstone-tears-a-transaction.md),
   [maintenance-gives-leave-that-it-should-refuse](maintenance-gives-leave-that-it-should-refuse.md),
   [mirror-drops-share-groups-in-silence](mirror-drops-share-groups-in-silence.md),
@@ -316,7 +320,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [deleted-topic-stops-all-compaction](deleted-topic-stops-all-compaction.md), [deletion-on-full-disk-hangs](deletion-on-full-disk-hangs.md),
   [demoted-while-moving](demoted-while-moving.md), [deposed-leader-awaits-an-answer](deposed-leader-awaits-an-answer.md),
   [drain-of-a-live-broker-never-ends](drain-of-a-live-broker-never-ends.md), [drain-waits-for-ever](drain-waits-for-ever.md),
-  [emptied-batch-makes-old-kafka-python-throw](emptied-batch-makes-old-kafka-python-throw.md), [far-admin-row-times-out](far-admin-row-times-out.md),
+  [emptied-batch-makes-old-kafka-python-throw](emptied-batch-makes-old-kafka-python-throw.md),
+  [explicit-franz-go-waits-after-each-abort](explicit-franz-go-waits-after-each-abort.md), [far-admin-row-times-out](far-admin-row-times-out.md),
   [few-files](few-files.md), [folder-object-stops-all-emptying](folder-object-stops-all-emptying.md), [follow-after-grow](follow-after-grow.md),
   [follow-recreated](follow-recreated.md), [follower-strands-a-consumer-of-uploaded-records](follower-strands-a-consumer-of-uploaded-records.md),
   [forced-leader-at-a-standby-bars-its-promotion](forced-leader-at-a-standby-bars-its-promotion.md),
@@ -332,6 +337,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [idle-voters-cannot-elect](idle-voters-cannot-elect.md), [interface-made-anew](interface-made-anew.md),
   [kafka-3-on-zookeeper-cannot-be-mirrored](kafka-3-on-zookeeper-cannot-be-mirrored.md),
   [kafka-go-stops-at-emptied-batches](kafka-go-stops-at-emptied-batches.md),
+  [kafkajs-cannot-commit-after-its-second-reconnection](kafkajs-cannot-commit-after-its-second-reconnection.md),
   [kafkajs-cannot-read-a-whole-partition-without-a-controller](kafkajs-cannot-read-a-whole-partition-without-a-controller.md),
   [kafkajs-is-shut-out-without-a-controller](kafkajs-is-shut-out-without-a-controller.md),
   [kafkajs-stops-at-emptied-batches](kafkajs-stops-at-emptied-batches.md), [kafkajs-stops-reading-after-a-cut](kafkajs-stops-reading-after-a-cut.md),
@@ -354,6 +360,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [no-controller-unexplained](no-controller-unexplained.md), [no-start-without-room](no-start-without-room.md), [nobody-fences](nobody-fences.md),
   [nobody-freezes](nobody-freezes.md), [odd-answer-to-a-deletion-ends-brokers](odd-answer-to-a-deletion-ends-brokers.md),
   [odd-session-hangs-broker](odd-session-hangs-broker.md), [old-broker-answers-a-detour](old-broker-answers-a-detour.md),
+  [older-sarama-fails-its-transaction-after-an-abort](older-sarama-fails-its-transaction-after-an-abort.md),
   [one-cut-link-holds-readers-past-the-time-out](one-cut-link-holds-readers-past-the-time-out.md),
   [one-cut-link-stops-dead-letters](one-cut-link-stops-dead-letters.md),
   [one-offset-delete-stalls-the-coordinator](one-offset-delete-stalls-the-coordinator.md),
@@ -546,12 +553,12 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [slow-crowd-stalls-a-quick-producer](slow-crowd-stalls-a-quick-producer.md), [sometimes-in-time](sometimes-in-time.md),
   [starved-failover-is-late](starved-failover-is-late.md), [unlisted-client-waits](unlisted-client-waits.md).
 
-## Tried without success (6)
+## Tried without success (8)
 
-- **Wrong answers:** [abandoned-commit](abandoned-commit.md).
+- **Wrong answers:** [abandoned-commit](abandoned-commit.md), [renamed-sarama-passes-for-kafkajs](renamed-sarama-passes-for-kafkajs.md).
 - **Crashes and hangs:** [concurrent-kafkajs-is-refused-for-good](concurrent-kafkajs-is-refused-for-good.md),
   [consumer-stands-still-after-a-whole-restart](consumer-stands-still-after-a-whole-restart.md),
-  [only-the-last-broker-is-listed](only-the-last-broker-is-listed.md).
+  [new-leader-forgets-a-shortened-retention](new-leader-forgets-a-shortened-retention.md), [only-the-last-broker-is-listed](only-the-last-broker-is-listed.md).
 - **Other broken promises:** [coarsened-ids-refuse-newcomers](coarsened-ids-refuse-newcomers.md),
   [damage-stops-a-new-partition-of-two-copies](damage-stops-a-new-partition-of-two-copies.md).
 
@@ -569,7 +576,6 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [join-through-a-balancer-forks-the-cluster](join-through-a-balancer-forks-the-cluster.md),
   [last-delivery-follows-another-bad-job](last-delivery-follows-another-bad-job.md),
   [position-without-an-epoch-skips-new-records](position-without-an-epoch-skips-new-records.md),
-  [restart-ages-records-after-an-unsteady-clock](restart-ages-records-after-an-unsteady-clock.md),
   [reverted-machine-stays-trusted](reverted-machine-stays-trusted.md), [rollback-unseen](rollback-unseen.md),
   [stock-client-repeats-a-deletion-unnoticed](stock-client-repeats-a-deletion-unnoticed.md),
   [store-on-record-is-removed-all-the-same](store-on-record-is-removed-all-the-same.md), [unseen-damage-is-a-second-disk](unseen-damage-is-a-second-disk.md),
@@ -604,6 +610,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [restore-ends-a-quiet-idempotent-producer](restore-ends-a-quiet-idempotent-producer.md),
   [restore-of-a-tiered-topic-fills-the-disks](restore-of-a-tiered-topic-fills-the-disks.md),
   [share-group-with-an-old-name-stops-a-restore](share-group-with-an-old-name-stops-a-restore.md),
+  [shortened-retention-frees-nothing-before-the-raise](shortened-retention-frees-nothing-before-the-raise.md),
   [source-that-commits-by-interval-never-commits](source-that-commits-by-interval-never-commits.md),
   [static-member-and-rebalance-wait-for-each-other](static-member-and-rebalance-wait-for-each-other.md),
   [static-member-that-restarts-amid-a-handover-orphans-partitions](static-member-that-restarts-amid-a-handover-orphans-partitions.md),
