@@ -251,6 +251,11 @@ impl Point {
 }
 
 impl Probe {
+    /// One with a new byte, which waits for no close.
+    pub fn of_presence(shows: Point, now: Moment) -> Self {
+        Self { shows, sends_first_byte: true, ends_after: now }
+    }
+
     /// One that does for both parts of a request.
     pub fn and(self, other: Self) -> Self {
         Self {

@@ -12,7 +12,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use shoal_base::{BrokerId, Frame, Moment, ProducerOwner, prefetch_value};
+use shoal_base::{BrokerId, Frame, Moment, ProducerOwner, TunnelClient, prefetch_value};
 use shoal_groups::Tick;
 use shoal_kafka_codec::messages::{ApiKey, ApiVersionsRequest};
 use shoal_kafka_codec::{Encodable, Header, Writer};
@@ -23,7 +23,7 @@ use self::closing::Closed;
 pub(crate) use self::closing::Reason;
 use self::delayed::Timers;
 pub(crate) use self::delayed::{Awaited, Delayed, Timer};
-pub(crate) use self::profile::{ClientProfile, FetchHabits};
+pub(crate) use self::profile::{ClientProfile, FetchHabits, PRODUCE_OF_KAFKAJS};
 use crate::admin::{ReadIndexWait, unconfirmed};
 use crate::client_presence::{ClientPresence, Point, Probe};
 use crate::data::{FetchNotes, Gaps, GivenUp, SplitSender};
@@ -113,6 +113,8 @@ struct Connection {
 /// What other requests than ordinary writes leave for their connection's later ones.
 #[derive(Default)]
 pub(crate) struct Notes {
+    /// Of its first request.
+    pub client_id: crate::request::ClientId,
     pub read_index_wait: ReadIndexWait,
     pub split_sender: SplitSender,
     pub fetches: FetchNotes,
@@ -187,12 +189,13 @@ impl Connections {
     }
 
     pub fn len(&self) -> usize {
-        self.open.len()
+        self.open.keys().filter(|it| !it.is_tunnel()).count()
     }
 
     pub fn addresses_if_changed(&mut self) -> Option<Vec<SocketAddr>> {
-        std::mem::take(&mut self.has_changed)
-            .then(|| self.open.values().map(|it| it.origin.address).collect())
+        std::mem::take(&mut self.has_changed).then(|| {
+            self.open.iter().filter(|it| !it.0.is_tunnel()).map(|(_, it)| it.origin.address).collect()
+        })
     }
 
     /// `None` if we have closed the connection since the request was read, or do so now.
@@ -215,6 +218,9 @@ impl Connections {
         connection.look_up_quotas(&self.throttles, &request.client_id);
         connection.has_shown_purpose |= !is_for_strangers(header.key) && header.key != ApiKey::Metadata;
         connection.profile.note_request(request, connection.asked == 0);
+        if connection.asked == 0 {
+            connection.notes.client_id = request.client_id.clone();
+        }
         let turn = connection.asked;
         connection.asked += 1;
         let present_at = read_index.map_or(0, |_| connection.fence.present_at());
@@ -256,6 +262,33 @@ impl Connections {
         self.open.get_mut(&id).into_iter().for_each(|connection| connection.profile.note_greeting(greeting));
     }
 
+    pub fn note_shown_a_gateway(&mut self, id: ConnectionId) {
+        self.open.get_mut(&id).into_iter().for_each(|it| it.profile.note_shown_a_gateway());
+    }
+
+    /// What a leader must know to treat a tunnel as this connection.
+    pub fn as_client_of_tunnels(&self, id: ConnectionId) -> Option<TunnelClient> {
+        self.open.get(&id).map(|it| TunnelClient {
+            address: it.origin.address,
+            user: it.logged_in_as.clone().or_else(|| it.origin.certificate.clone()),
+            client_id: it.notes.client_id.to_vec(),
+            has_asked_for_versions: it.profile.has_asked_for_versions(),
+            opened_at: it.fence.opened.index,
+        })
+    }
+
+    pub fn note_tunnel(&mut self, id: ConnectionId, has_asked_for_versions: bool) {
+        let profile = ClientProfile::of_tunnel(has_asked_for_versions);
+        self.open.get_mut(&id).into_iter().for_each(|it| it.profile = profile);
+    }
+
+    /// For a leader that asks whether the client of its tunnel is still there.
+    pub fn probe_anew(&mut self, id: ConnectionId, now: Moment) {
+        if let Some(shows) = self.fence(id).map(|it| it.present) {
+            self.probe(id, Probe::of_presence(shows, now));
+        }
+    }
+
     pub fn is_open(&self, id: ConnectionId) -> bool {
         self.open.contains_key(&id)
     }
@@ -268,7 +301,9 @@ impl Connections {
     pub fn probe(&mut self, id: ConnectionId, probe: Probe) {
         let Some(connection) = self.open.get_mut(&id).filter(|it| it.awaits_answer()) else { return };
         connection.fence.add_probe(probe);
-        let sends = probe.sends_first_byte && !std::mem::replace(&mut connection.has_sent_first_byte, true);
+        let sends = probe.sends_first_byte
+            && !id.is_tunnel()
+            && !std::mem::replace(&mut connection.has_sent_first_byte, true);
         self.outputs.push(Output::Probe(id, sends.then(Frame::first_byte)));
     }
 
@@ -436,6 +471,15 @@ impl Connections {
         }
     }
 
+    /// Ends a write that wants no answer.
+    pub fn end_unawaited_write(&mut self, to: Responder, has_failed: bool) {
+        if has_failed {
+            // The only way to make a producer that reads no replies ask for metadata.
+            self.close(to.connection, Reason::UnacknowledgedWriteFailed);
+        }
+        self.reply(to, Frame::default());
+    }
+
     /// Ends the only open request, which an I/O thread has answered.
     pub fn release(&mut self, to: Responder) {
         if let Some(connection) = self.open.get_mut(&to.connection).filter(|it| it.answered == to.turn) {
@@ -461,8 +505,8 @@ impl Connections {
         match writer.message(response) {
             Ok(()) => {
                 let frame = writer.finish();
-                self.large_answers
-                    .extend((to.memory + frame.len() >= LARGE_ANSWER_BYTES).then_some(to.connection));
+                let is_large = to.memory + frame.len() >= LARGE_ANSWER_BYTES && !to.connection.is_tunnel();
+                self.large_answers.extend(is_large.then_some(to.connection));
                 self.reply(to, frame);
             }
             Err(why) => {
@@ -484,6 +528,13 @@ impl Connections {
         if self.is_open(id) && !self.timers.is_set(id, Timer::Misrouted) {
             self.set_timer(id, Timer::Misrouted, now + MISROUTED_MAY_STAY);
         }
+    }
+
+    pub fn drain_those_of_tunnels(&mut self) -> impl Iterator<Item = Output> {
+        self.outputs.extract_if(.., |output| match output {
+            Output::Reply(id, _) | Output::Probe(id, _) | Output::Close(id) => id.is_tunnel(),
+            _ => false,
+        })
     }
 
     pub fn drain(&mut self) -> impl Iterator<Item = Output> {

@@ -8,6 +8,7 @@
 //!
 //! - `data`: writing and reading records. Their cost follows the traffic, never what sits idle.
 //! - `cluster`: questions that this broker's image answers.
+//! - `gateway`: passing the requests of KafkaJS on to the leaders.
 //! - `groups`: consumer groups and their offsets, which `shoal-groups` coordinates.
 //! - `shares`: share groups, whose records `shoal-shares` deals out.
 //! - `transactions`: what producers and tools ask of `shoal-transactions`.
@@ -27,6 +28,7 @@ mod connections;
 mod copying;
 mod data;
 mod failure;
+mod gateway;
 mod groups;
 mod handler;
 mod inquiries;
@@ -140,6 +142,7 @@ pub struct Api {
     produces: Produces,
     producer_nudges: data::ProducerNudges,
     split_sends: SplitSends,
+    gateway: gateway::Gateway,
     kafkajs_warnings: KafkajsWarnings,
     pace: Pace,
     fetches: Fetches,
@@ -177,6 +180,7 @@ impl Api {
             produces: Produces::default(),
             producer_nudges: data::ProducerNudges::default(),
             split_sends: SplitSends::default(),
+            gateway: gateway::Gateway::new(seed),
             kafkajs_warnings: KafkajsWarnings::default(),
             pace: Pace::default(),
             fetches: Fetches::new(seed),
@@ -200,6 +204,7 @@ impl Api {
         let rights = self.logins.greet(now, connection, &origin);
         let opened = self.point(now.at);
         self.connections.open(connection, origin, rights, opened);
+        self.gateway.handle_connected(connection);
     }
 
     /// A hint that a request of this connection will soon come.
@@ -224,6 +229,7 @@ impl Api {
 
     /// From the parts that hold a request elsewhere than in its connection.
     fn drop_request(&mut self, connection: ConnectionId, replicas: &mut ReplicaHandle) {
+        self.gateway.forget(connection);
         self.arrivals.forget(connection);
         self.past_ends.forget(connection);
         self.shares.lags.forget(connection);
@@ -357,6 +363,7 @@ impl Api {
 
     /// The connection's request, which has waited for a probe, goes on.
     fn resume(&mut self, now: Now, connection: ConnectionId, present: Point, replicas: &mut ReplicaHandle) {
+        self.gateway.handle_present(connection);
         self.forwarded_requests.handle_present(connection, present.index);
         self.groups.coordinator.handle_present(now, replicas, connection.0, present.tick);
         let delayed = self.connections.take_delayed_if(connection, |it| matches!(it, Awaited::Probe(_)));
@@ -444,6 +451,7 @@ impl Api {
         self.metadata.invalidate(delta);
         self.producer_nudges.handle_image(now.at, self.me, image, delta);
         self.split_sends.handle_image(now.at, image, delta);
+        self.gateway.handle_image(now.at);
         referrals::handle_image(now.at, image, delta, &mut self.connections);
         self.arrivals.review_soon();
         self.recompressing.handle_image(image, delta);
@@ -527,7 +535,8 @@ impl Api {
             self.fetches.poll(now, replicas, &mut self.connections);
             replicas.poll_lookups(now);
             self.take_replies(now, replicas);
-            if !self.take_notices(now, replicas) {
+            let has_delivered = self.poll_gateway(now, replicas);
+            if !self.take_notices(now, replicas) && !has_delivered {
                 break;
             }
         }
@@ -538,6 +547,7 @@ impl Api {
         self.logins.poll(now, replicas.image(), &mut self.connections, outputs);
         self.repeated_deletions.poll(now.at, self.quorum.controller);
         self.forget_ended(now, replicas);
+        self.end_poll_of_gateway(now.at);
         outputs.extend(self.connections.drain());
         self.fetches.tell_borrowers(now, self.pace.between_trickles(now.at), replicas, outputs);
     }
@@ -551,6 +561,7 @@ impl Api {
         earliest([
             self.connections.deadline(),
             self.fetches.deadline(),
+            self.gateway.deadline(),
             self.forwarded_requests.deadline(),
             self.logins.deadline(),
             self.lease.deadline(),

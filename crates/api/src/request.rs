@@ -4,14 +4,16 @@ use std::fmt;
 use std::time::Duration;
 
 use bytes::Bytes;
-use shoal_base::prefetch_value;
+use shoal_base::{TunnelWrite, prefetch_value};
 use shoal_kafka_codec::messages::{ApiKey, SaslAuthenticateRequest};
 use shoal_kafka_codec::{Decoded, Header, Malformed, Reader};
+use shoal_metadata::Image;
 use shoal_partitions::ReplicaHandle;
 use smallvec::SmallVec;
 
 use crate::admin::ReadIndexNeed;
 use crate::cluster::TooNew;
+use crate::data::Produce;
 use crate::handler::Handler;
 use crate::security::{BARE_TOKEN, is_for_strangers};
 use crate::table;
@@ -113,6 +115,13 @@ impl Request {
         let unparsed = Unparsed { header, body, frame, keep, longest_field: api.longest_field, is_overdue };
         let Decoded { message, memory } = (api.parse)(unparsed)?;
         Ok(Self { client_id, ..Self::new(header, message, frame.len(), memory) })
+    }
+
+    /// A write that a gateway has parsed. `None` if it cannot be taken.
+    pub(crate) fn of_tunnel(write: TunnelWrite, client_id: &[u8], image: &Image) -> Option<Self> {
+        let header = Header { key: ApiKey::Produce, version: write.version, correlation: 0 };
+        let request = Self::new(header, Box::new(Produce::of_tunnel(write, image)?), 0, 0);
+        Some(Self { client_id: client_id.into(), ..request })
     }
 
     fn new(header: Header, handler: Box<dyn Handler>, frame_bytes: usize, decoded_memory: usize) -> Self {

@@ -38,7 +38,7 @@ pub enum BatchError {
 }
 
 /// Where a batch stands among those of its idempotent producer.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct Sequence {
     pub producer: i64,
     pub epoch: i16,

@@ -26,6 +26,7 @@ pub mod thresholds;
 mod time;
 mod token_bucket;
 mod transaction_message;
+mod tunnel;
 mod verdict;
 mod version;
 
@@ -55,6 +56,9 @@ pub use token_bucket::TokenBucket;
 pub use transaction_message::{
     About, FoundMarker, Marker, OpenPart, ProducerEpoch, Query, Ruling, TRANSACTION_PARTITIONS, Traces,
     TransactionMessage,
+};
+pub use tunnel::{
+    FromTunnel, ToTunnel, TunnelBatch, TunnelClient, TunnelMessage, TunnelRequest, TunnelWrite,
 };
 pub use verdict::Verdict;
 pub use version::{Version, Versions};

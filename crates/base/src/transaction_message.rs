@@ -119,6 +119,13 @@ pub enum TransactionMessage {
         to: crate::BrokerId,
         body: Vec<u8>,
     },
+    /// Since version 13: between a gateway and a leader, with the gateway's number for the tunnel. It is passed on likewise.
+    Tunnel {
+        from: crate::BrokerId,
+        to: crate::BrokerId,
+        tunnel: u64,
+        said: Box<crate::TunnelMessage>,
+    },
 }
 
 /// What one partition has of a producer's transactions.

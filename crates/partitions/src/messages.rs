@@ -16,9 +16,45 @@ const _: () = {
     may_cross_threads::<(Message, Reply, Notice)>();
 };
 
-/// Chosen by the driver, and never used twice. A later connection has a higher one.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+/// Never used twice. A later connection has a greater one.
+///
+/// The driver numbers its sockets in the low bits. A tunnel from another broker has those of the newest socket, and counts in the high ones.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct ConnectionId(pub u64);
+
+impl ConnectionId {
+    const TUNNEL_BITS: u32 = 20;
+
+    #[inline]
+    fn rank(self) -> u64 {
+        self.0.rotate_left(Self::TUNNEL_BITS)
+    }
+
+    #[inline]
+    pub fn is_tunnel(self) -> bool {
+        self.0.leading_zeros() < Self::TUNNEL_BITS
+    }
+
+    /// The least that is greater, and that no socket has.
+    pub fn next_tunnel(self) -> Self {
+        let next = Self((self.rank() + 1).rotate_right(Self::TUNNEL_BITS));
+        if next.is_tunnel() { next } else { next.next_tunnel() }
+    }
+}
+
+impl Ord for ConnectionId {
+    #[inline]
+    fn cmp(&self, other: &Self) -> std::cmp::Ordering {
+        self.rank().cmp(&other.rank())
+    }
+}
+
+impl PartialOrd for ConnectionId {
+    #[inline]
+    fn partial_cmp(&self, other: &Self) -> Option<std::cmp::Ordering> {
+        Some(self.cmp(other))
+    }
+}
 
 pub enum Message {
     /// It ends in one [`Reply::Rejected`] or one [`Notice::Written`], within a few seconds.

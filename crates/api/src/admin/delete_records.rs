@@ -16,6 +16,7 @@ use shoal_partitions::{Deletion, ReplicaHandle};
 use crate::admin::ReadIndexNeed;
 use crate::copying::Copier;
 use crate::failure::{Failure, Outcome};
+use crate::gateway::Job;
 use crate::handler::{Call, Handler};
 use crate::security::Rights;
 use crate::{Api, topics};
@@ -28,6 +29,16 @@ impl Handler for DeleteRecordsRequest {
     }
 
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
+        let asked = self
+            .topics
+            .iter()
+            .flat_map(|topic| topic.partitions.iter().map(|it| (&**topic.name, it.partition_index)));
+        if api.connections.profile(call.to.connection).may_delete_records_at_a_gateway(call.to.header.version)
+            && api.passes_on(&call.to, asked, call.replicas)
+        {
+            let job = Job::of_deletion(call.now.at, call.to, *self, call.replicas.image());
+            return api.pass_on(call.now, job, call.replicas);
+        }
         let (mut steps, mut results) = (Vec::new(), Vec::new());
         let copier = Copier::read(call.replicas.image(), &self.unknown_tagged_fields);
         for topic in self.topics {

@@ -15,11 +15,11 @@ use smallvec::SmallVec;
 use uuid::Uuid;
 
 use super::{MissingTopics, serves};
-use crate::Api;
 use crate::connections::Reason;
 use crate::data::SplitSends;
 use crate::handler::{Call, Handler};
 use crate::topics::{self, TopicKey};
+use crate::{Api, gateway};
 
 /// In place of the operations that the client is authorised for.
 const NOT_TOLD: i32 = i32::MIN;
@@ -56,19 +56,24 @@ impl Handler for MetadataRequest {
             true => rights.operations(image, ResourceKind::Topic, &topic.name),
             false => NOT_TOLD,
         };
+        let asked = asked(&self, header.version);
+        let found = || asked.iter().flatten().filter_map(|key| key.find(image).ok());
+        let stops_a_retry = api.split_sends.stops(now.at, &to, found(), replicas, &mut api.connections);
+        let shown = found().chain(image.listed_topics().take_while(|_| asked.is_none()));
+        let gateway = gateway::choose(&to, shown, replicas, &mut api.connections);
         let mut write_topic = |writer: &mut Writer, topic: &Topic| {
-            writer.share(&cache.topic(header, replicas, topic));
+            match gateway {
+                None => writer.share(&cache.topic(header, replicas, topic)),
+                Some(_) => cache.write_topic(writer, replicas, topic, gateway),
+            }
             end_topic(writer, operations(topic));
         };
-        let asked = asked(&self, header.version);
-        let found = asked.iter().flatten().filter_map(|key| key.find(image).ok());
-        let stops_a_retry = api.split_sends.stops(now.at, &to, found, replicas, &mut api.connections);
         match asked {
             Some(keys) if stops_a_retry => {
                 writer.length(keys.len());
                 keys.iter().for_each(|key| write_missing(&mut writer, key, ErrorCode::UnknownServerError));
             }
-            None if rights.is_unbound() && !tell_operations => {
+            None if rights.is_unbound() && !tell_operations && gateway.is_none() => {
                 writer.share(&cache.all_topics(header, replicas))
             }
             None => {
@@ -238,24 +243,32 @@ impl Pieces {
 
     /// Without its end, which may differ from one client to another.
     fn topic(&mut self, header: Header, replicas: &ReplicaHandle, topic: &Topic) -> Bytes {
+        let mut encodings = self.topics.remove(&topic.id).unwrap_or_default();
+        let encoded = encodings.get(header, |writer| self.write_topic(writer, replicas, topic, None));
+        self.topics.insert(topic.id, encodings);
+        encoded
+    }
+
+    /// The same, with a `gateway` in place of every leader.
+    fn write_topic(
+        &mut self,
+        writer: &mut Writer,
+        replicas: &ReplicaHandle,
+        topic: &Topic,
+        gateway: Option<BrokerId>,
+    ) {
         let image = replicas.image();
         if self.live.is_empty() {
             self.live.extend(image.brokers().filter(|broker| serves(broker, self.listener)).map(Broker::id));
         }
-        self.topics.entry(topic.id).or_default().get(header, |writer| {
-            begin_topic(writer, None, Some(&topic.name), topic.uuid);
-            writer.length(topic.partitions.len());
-            topic.partitions.peek_at_each(|index, partition| {
-                write_partition(
-                    writer,
-                    index,
-                    partition,
-                    &self.live,
-                    &self.unheard,
-                    self.hides_leaders && replicas.is_led_in_vain(partition),
-                )
-            });
-        })
+        begin_topic(writer, None, Some(&topic.name), topic.uuid);
+        writer.length(topic.partitions.len());
+        topic.partitions.peek_at_each(|index, partition| {
+            // Java would connect here again at once, and so never ask another broker.
+            let is_hidden = self.hides_leaders && replicas.is_led_in_vain(partition);
+            let shown = |leader| (!is_hidden).then(|| gateway.unwrap_or(leader));
+            write_partition(writer, index, partition, &self.live, &self.unheard, shown)
+        });
     }
 }
 
@@ -304,13 +317,12 @@ fn write_partition(
     partition: &Partition,
     live: &FxHashSet<BrokerId>,
     unheard: &[BrokerId],
-    hides_leader: bool,
+    shown: impl FnOnce(BrokerId) -> Option<BrokerId>,
 ) {
     let leader = partition.leader.filter(|leader| live.contains(leader) && !unheard.contains(leader));
     writer.error(leader.is_none().then_some(ErrorCode::LeaderNotAvailable));
     writer.i32(index as i32);
-    // Java would connect here again at once, and so never ask another broker.
-    writer.i32(leader.filter(|_| !hides_leader).map_or(-1, |leader| leader.0));
+    writer.i32(leader.and_then(shown).map_or(-1, |leader| leader.0));
     if writer.version() >= 7 {
         writer.i32(partition.epoch.0);
     }

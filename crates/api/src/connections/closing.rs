@@ -85,7 +85,7 @@ impl Connections {
         if reason != Reason::Gone {
             tracing::debug!(client = %connection.origin.address, "closing a connection: {reason:?}");
         }
-        self.closed.0[reason as usize] += 1;
+        self.closed.0[reason as usize] += u64::from(!id.is_tunnel());
         self.take_delayed(id);
         self.timers.cancel_all(id);
         self.throttles.release(id);

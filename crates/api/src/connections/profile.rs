@@ -18,13 +18,20 @@ const NEWEST_PRODUCE_OF_AN_OLDER_SARAMA: i16 = 7;
 const NEWEST_FETCH_OF_OLD_KAFKA_PYTHON: i16 = 4;
 const NEWEST_FETCH_OF_KAFKA_GO: i16 = 10;
 
-const PRODUCE_OF_KAFKAJS: i16 = 7;
+const API_VERSIONS_OF_KAFKAJS: i16 = 2;
+pub(crate) const PRODUCE_OF_KAFKAJS: i16 = 7;
 const FETCH_OF_KAFKAJS: i16 = 11;
 const METADATA_OF_KAFKAJS: i16 = 6;
 /// It has this version of all of a transactional producer's requests.
 const TRANSACTIONS_OF_KAFKAJS: i16 = 1;
 const TIMEOUT_OF_KAFKAJS: Duration = Duration::from_secs(30);
-const FETCH_BYTES_OF_KAFKAJS: i32 = 10 << 20;
+const LIST_OFFSETS_OF_KAFKAJS: i16 = 3;
+const DELETE_RECORDS_OF_KAFKAJS: i16 = 1;
+/// The clients of Kafka 2.0 ask for metadata as KafkaJS does, and use these.
+const PRODUCE_OF_KAFKA_2_0: i16 = 6;
+const FETCH_OF_KAFKA_2_0: i16 = 8;
+/// In a batch.
+const LEADER_EPOCH_BYTES: std::ops::Range<usize> = 12..16;
 
 #[derive(Clone, Copy, Default)]
 pub(crate) struct ClientProfile {
@@ -33,6 +40,9 @@ pub(crate) struct ClientProfile {
     has_named_software: bool,
     /// It began by asking for the versions, and named no software.
     is_nameless: bool,
+    /// It has asked for the versions in another version than KafkaJS does.
+    has_greeted_otherwise: bool,
+    was_shown_a_gateway: bool,
     /// KIP-1102, which librdkafka has since 2.10.
     can_rebootstrap: bool,
     is_java: bool,
@@ -59,6 +69,7 @@ impl ClientProfile {
         let (key, version) = (request.header.key, request.header.version);
         self.has_asked_for_versions |= key == ApiKey::ApiVersions;
         self.has_named_software |= key == ApiKey::ApiVersions && version >= 3;
+        self.has_greeted_otherwise |= key == ApiKey::ApiVersions && version != API_VERSIONS_OF_KAFKAJS;
         self.can_rebootstrap |= key == ApiKey::Metadata && version >= 13;
         if is_first {
             self.is_nameless =
@@ -76,6 +87,67 @@ impl ClientProfile {
         // Confluent's wrappers give their own names, and others keep the library's in the name or the version.
         self.is_librdkafka |=
             ["rdkafka", "confluent-kafka"].iter().any(|it| name.contains(it) || version.contains(it));
+    }
+}
+
+/// Who is shown a [gateway](crate::gateway), and whose requests that passes on.
+///
+/// KafkaJS is known by its versions, which no setting of its changes. It asks for them over one connection, and uses them on all.
+/// So each connection is judged alone, and the second set must take in every client that the first may.
+impl ClientProfile {
+    pub fn of_tunnel(has_asked_for_versions: bool) -> Self {
+        Self { has_asked_for_versions, ..Self::default() }
+    }
+
+    pub fn has_asked_for_versions(self) -> bool {
+        self.has_asked_for_versions
+    }
+
+    pub fn note_shown_a_gateway(&mut self) {
+        self.was_shown_a_gateway = true;
+    }
+
+    fn may_be_kafkajs(self) -> bool {
+        !self.has_greeted_otherwise && !self.is_sarama
+    }
+
+    /// Of a Metadata request.
+    pub fn needs_a_gateway(self, version: i16) -> bool {
+        version == METADATA_OF_KAFKAJS && self.may_be_kafkajs()
+    }
+
+    fn may_use_a_gateway(self, is_like_theirs: bool, is_no_newer: bool) -> bool {
+        is_no_newer && self.may_be_kafkajs() && (is_like_theirs || self.was_shown_a_gateway)
+    }
+
+    /// Whether a batch has the leader epoch that KafkaJS gives. Most clients give none. It need not be a sound batch.
+    pub fn has_bytes_of_kafkajs(batch: &[u8]) -> bool {
+        batch.get(LEADER_EPOCH_BYTES) == Some(&[0; 4])
+    }
+
+    pub fn may_write_to_a_gateway(self, version: i16, has_bytes_of_kafkajs: bool) -> bool {
+        self.may_use_a_gateway(
+            has_bytes_of_kafkajs || version == PRODUCE_OF_KAFKA_2_0,
+            version <= PRODUCE_OF_KAFKAJS,
+        )
+    }
+
+    pub fn may_fetch_from_a_gateway(self, request: &FetchRequest, version: i16) -> bool {
+        let is_like_theirs = is_fetch_of_kafkajs(request, version) || version == FETCH_OF_KAFKA_2_0;
+        request.session_epoch <= 0 && self.may_use_a_gateway(is_like_theirs, version <= FETCH_OF_KAFKAJS)
+    }
+
+    pub fn may_list_offsets_at_a_gateway(self, version: i16) -> bool {
+        self.may_use_a_gateway(version == LIST_OFFSETS_OF_KAFKAJS, version <= LIST_OFFSETS_OF_KAFKAJS)
+    }
+
+    pub fn may_delete_records_at_a_gateway(self, version: i16) -> bool {
+        self.may_use_a_gateway(version == DELETE_RECORDS_OF_KAFKAJS, version <= DELETE_RECORDS_OF_KAFKAJS)
+    }
+
+    /// KafkaJS does not mind if a response leaves a partition out. Java drops such a response.
+    pub fn takes_partial_fetches(self, version: i16) -> bool {
+        version == FETCH_OF_KAFKAJS && self.may_be_kafkajs()
     }
 }
 
@@ -209,7 +281,8 @@ impl ClientProfile {
 impl ClientProfile {
     pub fn of_fetch(self, request: &FetchRequest, version: i16) -> FetchHabits {
         // KafkaJS fetches over a connection that never asks for versions.
-        let is_kafkajs = !self.has_asked_for_versions && is_fetch_of_kafkajs(request, version);
+        let is_kafkajs =
+            !self.has_asked_for_versions && self.may_be_kafkajs() && is_fetch_of_kafkajs(request, version);
         // After a batch without records kafka-python 2.0.2 throws, and kafka-go goes back to offset 1.
         let is_old_kafka_python = version == NEWEST_FETCH_OF_OLD_KAFKA_PYTHON && !self.has_named_software;
         FetchHabits {
@@ -221,11 +294,10 @@ impl ClientProfile {
     }
 }
 
-/// Its newest version, with no session, no leader's epoch, and its default for the isolation or for the size.
+/// Its newest version, with no session and no leader's epoch.
 fn is_fetch_of_kafkajs(request: &FetchRequest, version: i16) -> bool {
     let first = request.topics.first().and_then(|topic| topic.partitions.first());
     version == FETCH_OF_KAFKAJS
-        && (request.isolation_level == 1 || request.max_bytes == FETCH_BYTES_OF_KAFKAJS)
         && request.session_epoch == CLOSING_EPOCH
         && first.is_some_and(|it| it.current_leader_epoch < 0)
 }

@@ -15,6 +15,7 @@ use super::lookups::{OfTopic, found};
 use crate::Api;
 use crate::admin::repeated;
 use crate::connections::{Connections, Responder};
+use crate::gateway::Job;
 use crate::handler::{Call, Handler};
 
 const EARLIEST: i64 = -2;
@@ -24,6 +25,16 @@ const EARLIEST_PENDING_UPLOAD: i64 = -6;
 
 impl Handler for ListOffsetsRequest {
     fn handle(self: Box<Self>, api: &mut Api, Call { now, replicas, to }: Call<'_>) {
+        let asked = self
+            .topics
+            .iter()
+            .flat_map(|topic| topic.partitions.iter().map(|it| (&**topic.name, it.partition_index)));
+        if api.connections.profile(to.connection).may_list_offsets_at_a_gateway(to.header.version)
+            && api.passes_on(&to, asked, replicas)
+        {
+            let job = Job::of_offsets(now.at, to, *self, replicas.image());
+            return api.pass_on(now, job, replicas);
+        }
         let named = self
             .topics
             .iter()

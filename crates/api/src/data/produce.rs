@@ -3,6 +3,8 @@
 //!
 //! Every `acks` waits for the same thing, a write synced on every in-sync replica.
 
+mod tunnelled;
+
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::mem;
 use std::time::Duration;
@@ -27,7 +29,7 @@ use super::recompression::Target;
 use super::throttling::ProduceQuota;
 use super::timestamps;
 use crate::Api;
-use crate::connections::{ClientProfile, ConnectionId, Connections, Reason, Responder};
+use crate::connections::{ClientProfile, ConnectionId, Connections, PRODUCE_OF_KAFKAJS, Reason, Responder};
 use crate::failure::Failure;
 use crate::handler::{Call, Handler};
 use crate::request::Unparsed;
@@ -51,6 +53,8 @@ pub(crate) struct Produce {
     transactional_id: Option<SmolStr>,
     acks: i16,
     timeout: Duration,
+    /// See [`ClientProfile::has_bytes_of_kafkajs`].
+    has_bytes_of_kafkajs: bool,
     /// See [`ClientProfile::has_unsafe_signature`].
     has_unsafe_signature: bool,
     /// Whether it may be part of a [split send](super::split_sends): first by its bytes, and then by its connection too.
@@ -100,6 +104,7 @@ impl Produce {
             transactional_id: transactional_id.map(|id| String::from_utf8_lossy(id).into()),
             acks,
             timeout: Duration::from_millis(timeout_ms.max(0) as u64),
+            has_bytes_of_kafkajs: false,
             has_unsafe_signature: false,
             may_be_split: false,
             bytes: frame.len(),
@@ -131,6 +136,8 @@ impl Produce {
                 let stage = stage.unwrap_or_else(Stage::Failed);
                 let batch = if let Stage::Checked(it) = &stage { Some(it.batch.header()) } else { None };
                 let sequence = batch.and_then(BatchHeader::sequence);
+                request.has_bytes_of_kafkajs |=
+                    header.version == PRODUCE_OF_KAFKAJS && ClientProfile::has_bytes_of_kafkajs(records);
                 request.has_unsafe_signature |= batch.is_some_and(|it| {
                     ClientProfile::has_unsafe_signature(header.version, request.timeout, it)
                 });
@@ -158,7 +165,7 @@ impl Produce {
             || self.entries.iter().filter_map(|it| Some((it.topic.find(replicas.image()).ok()?, it.index)));
         let written = Vec::from_iter(found().map(|(topic, _)| topic));
         let shown = api.split_sends.note_write(connection, &written, replicas.image(), &mut api.connections);
-        self.may_be_split = shown.is_some();
+        self.may_be_split = shown.is_some() && replicas.image().version < crate::gateway::SINCE;
         let mut ids = found().filter_map(|(topic, index)| topics::partition_of(topic, index).ok());
         if self.may_be_split && ids.any(|id| replicas.leading(id).is_err()) {
             self.refuse_as_misdirected();
@@ -227,6 +234,9 @@ impl Handler for Produce {
         self.quota = ProduceQuota::find(&api.connections, to.connection, self.write_timeout()).map(Box::new);
         if self.may_be_split {
             self.review_split(to.connection, replicas, api);
+        }
+        if self.is_for_a_gateway(api, &to, replicas) {
+            return self.pass_on(api, Call { now, replicas, to });
         }
         if api.producer_nudges.is_in_a_round(now.at) {
             self.nudge(to.connection, replicas.image(), api);
@@ -658,12 +668,8 @@ impl Produce {
         } else if self.acks != 0 {
             let frame = self.encode(now, &to, replicas);
             connections.reply(to, frame);
-        } else if refused > 0 {
-            // The only way to make a producer that reads no replies ask for metadata.
-            connections.close(to.connection, Reason::UnacknowledgedWriteFailed);
-            connections.reply(to, Frame::default());
         } else {
-            connections.reply(to, Frame::default());
+            connections.end_unawaited_write(to, refused > 0);
         }
     }
 

@@ -1,4 +1,4 @@
-//! Makes a `send()` of KafkaJS fail where its retry would lose records.
+//! Makes a `send()` of KafkaJS fail where its retry would lose records, below the cluster version that has [gateways](crate::gateway).
 //!
 //! That retry leaves out every broker that has answered, whatever it now leads, and whatever the partitioner now gives it.
 //! So no part of a send that is split among brokers may be retried, and yet the client must learn of the new leader:
@@ -112,7 +112,8 @@ impl SplitSends {
     ) -> bool {
         let notes = connections
             .notes(to.connection)
-            .filter(|_| ClientProfile::may_precede_split_retry(to.header.version));
+            .filter(|_| ClientProfile::may_precede_split_retry(to.header.version))
+            .filter(|_| replicas.image().version < crate::gateway::SINCE);
         let Some(SplitSender { sender, told }) = notes.map(|it| &mut it.split_sender) else { return false };
         let is_news = |moved| *told < Some(moved) && now < moved + DEFAULT_METADATA_AGE;
         let stops = sender.as_ref().is_some_and(|it| it.has_written && it.refusals < MOST_REFUSALS)

@@ -34,7 +34,10 @@ impl ProduceQuota {
         connection: ConnectionId,
         timeout: Option<Duration>,
     ) -> Option<Self> {
-        let throttle = connections.throttle(connection, QuotaKey::ProducerByteRate)?;
+        // A tunnel's writes have been charged at its gateway.
+        let throttle = connections
+            .throttle(connection, QuotaKey::ProducerByteRate)
+            .filter(|_| !connection.is_tunnel())?;
         let timeout = timeout.map(|timeout| timeout.clamp(SHORTEST_TIMEOUT, LONGEST_TIMEOUT));
         Some(Self { connection, throttle, timeout })
     }

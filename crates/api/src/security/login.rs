@@ -142,6 +142,14 @@ impl Logins {
         name.map(|name| Rights::new(&self.policy, &self.denials, name, origin.address.ip(), false))
     }
 
+    /// For a client that has shown another broker who it is. That one ends its connection if its password is changed.
+    pub fn rights_of(&self, user: &str, host: std::net::IpAddr) -> Rights {
+        match self.policy.authenticates() {
+            true => Rights::new(&self.policy, &self.denials, user, host, false),
+            false => Rights::UNBOUND,
+        }
+    }
+
     pub fn forget(&mut self, connection: ConnectionId) {
         self.end(connection);
         self.proven.remove(&connection);

@@ -27,7 +27,7 @@ pub(super) fn addressee(
         TransactionMessage::AskEnd { .. } | TransactionMessage::End { .. } => return None,
         TransactionMessage::AskTraces { .. } | TransactionMessage::Traces { .. } => return None,
         TransactionMessage::AskList { .. } | TransactionMessage::List { .. } => return None,
-        TransactionMessage::Share { .. } => return None,
+        TransactionMessage::Share { .. } | TransactionMessage::Tunnel { .. } => return None,
         TransactionMessage::Query(query) | TransactionMessage::AskLastMarker(query) => {
             (coordinator(query.producer)?, leader(&query.partition)?)
         }

@@ -141,6 +141,7 @@ impl Api {
                 body,
                 replicas,
             ),
+            TransactionMessage::Tunnel { .. } => self.handle_tunnel_message(now, from, message, replicas),
             TransactionMessage::List { serial, entries } => self.handle_list(serial, entries.as_deref()),
             TransactionMessage::Answer { serial, partition, ruling } => {
                 replicas.send(now, Message::Ruling { serial, partition, ruling })

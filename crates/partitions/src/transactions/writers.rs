@@ -117,7 +117,7 @@ impl Writers {
             && marker.is_some()
             && log.is_some_and(|it| it.transactions().open().contains_key(&producer))
         {
-            (writer.connection.0, writer.leader_epoch) = (connection.0 + 1, leader_epoch);
+            (writer.connection, writer.leader_epoch) = (connection.next_tunnel(), leader_epoch);
         }
         let has_moved = connection > writer.connection || !has_seen_all;
         if has_moved {

@@ -43,7 +43,9 @@ use self::session::{Circumstances, Poll, Session, cursor_bytes};
 use self::sessions::{Answer, Outcome, Sessions};
 use self::source::Source;
 use crate::connections::{Connections, Responder};
+use crate::gateway::Job;
 use crate::handler::{Call, Handler};
+use crate::topics::TopicKey;
 use crate::{Api, ConnectionId, Output};
 
 /// The memory of all sessions together, which is enough for about 250,000 partitions. Beyond this, consumers
@@ -90,10 +92,18 @@ impl Handler for FetchRequest {
         if let Some(rejoins) = &mut fetches.rejoins
             && !rejoins.are_over(now.at)
             && habits.rejoins_when_refused
+            && !connection.is_tunnel()
             && rejoins.take(now.at, connection)
         {
             return self.turn_away(api, Call { now, replicas, to });
         }
+        if profile.may_fetch_from_a_gateway(&self, to.header.version)
+            && is_for_a_gateway(&self, api, &to, replicas)
+        {
+            let job = Job::of_fetch(now.at, to, *self, replicas.image());
+            return api.pass_on(now, job, replicas);
+        }
+        let (fetches, connections) = (&mut api.fetches, &mut api.connections);
         let me = replicas.own_registration().map(|me| me.id());
         let whereabouts = fetches.sessions.racks.locate(now.at, replicas.image(), me, &self.rack_id, habits);
         let quota = quota_of(now.at, connection, connections);
@@ -194,6 +204,19 @@ impl Fetches {
 
     pub fn wake(&mut self, id: PartitionId) {
         self.sessions.wake(id);
+    }
+
+    /// The connection's fetch is to wait for no more records.
+    pub fn hurry(&mut self, now: Moment, connection: ConnectionId) {
+        if let Some((session, _)) = self.sessions.get_mut(connection) {
+            session.answer_by(now);
+            self.sessions.wake_fetch(connection);
+        }
+    }
+
+    /// A gateway has answered the connection's fetch.
+    pub fn note_answer(&mut self, now: Moment, connection: ConnectionId) {
+        self.rejoins.iter_mut().for_each(|rejoins| rejoins.note_answer(now, connection));
     }
 
     pub fn wake_at_barrier(&mut self, id: PartitionId) {
@@ -390,12 +413,23 @@ impl Fetches {
                 note_ends(now.at, &mut notes.endless_since, lacks_an_end);
                 notes.is_at_tail = is_at_tail;
             }
-            self.rejoins.iter_mut().for_each(|rejoins| rejoins.note_answer(now.at, connection));
+            self.note_answer(now.at, connection);
             connections.fetched_bytes += frame.len() as u64;
             connections.reply(to, frame);
         }
         handled_bytes
     }
+}
+
+/// Behind a cut, a consumer that the other side can serve is refused, so that it goes there.
+fn is_for_a_gateway(request: &FetchRequest, api: &Api, to: &Responder, replicas: &ReplicaHandle) -> bool {
+    let asked = request
+        .topics
+        .iter()
+        .flat_map(|topic| topic.partitions.iter().map(|it| (&**topic.topic, it.partition)));
+    let topics = || Vec::from_iter(request.topics.iter().map(|it| TopicKey::Name(it.topic.as_str().into())));
+    api.passes_on(to, asked, replicas)
+        && (replicas.beyond_a_cut().is_empty() || rejoins::has_nowhere_to_go(topics().iter(), replicas))
 }
 
 /// The connection's debt, and its `consumer_byte_rate`.

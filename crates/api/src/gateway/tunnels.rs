@@ -1,0 +1,260 @@
+//! The leader's side. It does for a tunnel what the scheduler and a socket do for a connection.
+//!
+//! A write that it cannot take ends the tunnel, before that write or any later one has begun. So the gateway may send all of them
+//! again, to whoever leads by then, and none is stored twice or overtaken.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+use shoal_base::{
+    BrokerId, FromTunnel, Moment, Now, Threshold, ToTunnel, TunnelClient, TunnelMessage, TunnelRequest,
+    earliest, mark, threshold,
+};
+use shoal_partitions::{ConnectionId, Message, ReplicaHandle};
+
+use super::FarEnd;
+use crate::client_presence::Point;
+use crate::connections::ANONYMOUS;
+use crate::{Api, Origin, Output, Request};
+
+/// The gateway has closed it by half of this, so its word was lost, or it has died.
+pub(super) const IDLE_TIMEOUT: Duration = Duration::from_mins(4);
+const BETWEEN_SWEEPS: Duration = Duration::from_secs(30);
+const MOST_TUNNELS: usize = 1 << 16;
+/// Of the requests in all tunnels that have no answer. Beyond this the gateways keep their writes.
+const MOST_BYTES: Threshold<usize> = threshold!("api: bytes of requests in a leader's tunnels", 64 << 20, 1);
+
+pub(super) struct Tunnels {
+    all: BTreeMap<ConnectionId, Tunnel>,
+    named: BTreeMap<(BrokerId, u64), ConnectionId>,
+    /// Of any connection.
+    newest: ConnectionId,
+    next_pass: u64,
+    /// Of [`MOST_BYTES`].
+    bytes: usize,
+    /// What would have gone to their sockets.
+    pub outputs: VecDeque<Output>,
+    /// Those whose next request is held back, each with the time at which to ask again.
+    delayed: BTreeSet<(Moment, ConnectionId)>,
+    sweep_at: Option<Moment>,
+}
+
+struct Tunnel {
+    end: FarEnd,
+    pass: u64,
+    client_id: Vec<u8>,
+    heard: Moment,
+    /// Messages may overtake each other.
+    waiting: BTreeMap<u64, TunnelRequest>,
+    /// The next to begin, if it is held back.
+    delayed: Option<Request>,
+    begun: u64,
+    /// The bytes of each request that has begun and has no answer, and whether it pipelines.
+    running: VecDeque<(usize, bool)>,
+    bytes: usize,
+    hurried: Option<u64>,
+    /// It begins nothing more, and closes once all that it has begun is answered.
+    is_ending: bool,
+}
+
+fn bytes_of(request: &TunnelRequest) -> usize {
+    match request {
+        TunnelRequest::Write(write) => write.batches.iter().map(|it| it.bytes.len()).sum(),
+        TunnelRequest::Frame(_) => 0,
+    }
+}
+
+impl Tunnels {
+    pub fn new(seed: u64) -> Self {
+        let (all, named, bytes, outputs, delayed, sweep_at) = Default::default();
+        Self { all, named, newest: ConnectionId(0), next_pass: seed >> 1, bytes, outputs, delayed, sweep_at }
+    }
+
+    pub fn handle_connected(&mut self, connection: ConnectionId) {
+        self.newest = self.newest.max(connection);
+    }
+
+    pub fn deadline(&self) -> Option<Moment> {
+        earliest([self.delayed.first().map(|it| it.0), self.sweep_at])
+    }
+}
+
+impl Api {
+    fn tell_gateway(&mut self, end: FarEnd, said: FromTunnel) {
+        self.gateway.post.push_back((end, TunnelMessage::ToGateway(said)));
+    }
+
+    pub(super) fn hear_from_gateway(
+        &mut self,
+        now: Now,
+        from: FarEnd,
+        said: ToTunnel,
+        replicas: &mut ReplicaHandle,
+    ) {
+        let tunnels = &mut self.gateway.tunnels;
+        let found = tunnels.named.get(&(from.broker, from.tunnel)).map(|id| (*id, tunnels.all.get_mut(id)));
+        let Some((id, Some(tunnel))) = found else {
+            return match said {
+                ToTunnel::Open(client) => self.open_tunnel(now, from, client),
+                ToTunnel::Ask { .. } => self.tell_gateway(from, FromTunnel::Closed { begun: None }),
+                ToTunnel::Hurry(_) | ToTunnel::Present | ToTunnel::Close => {}
+            };
+        };
+        tunnel.heard = now.at;
+        match said {
+            ToTunnel::Ask { pass, number, request } if pass == tunnel.pass && number >= tunnel.begun => {
+                let bytes = bytes_of(&request);
+                tunnel.is_ending |= bytes > 0 && tunnels.bytes >= MOST_BYTES.get();
+                if !tunnel.is_ending && tunnel.waiting.insert(number, request).is_none() {
+                    (tunnel.bytes, tunnels.bytes) = (tunnel.bytes + bytes, tunnels.bytes + bytes);
+                }
+            }
+            ToTunnel::Open(_) | ToTunnel::Ask { .. } => {}
+            ToTunnel::Hurry(number) => tunnel.hurried = tunnel.hurried.max(Some(number)),
+            ToTunnel::Present => self.connections.handle_acknowledged(id),
+            ToTunnel::Close => return self.close_tunnel(now, id, replicas),
+        }
+        self.run_tunnel(now, id, replicas);
+    }
+
+    fn open_tunnel(&mut self, now: Now, end: FarEnd, client: TunnelClient) {
+        let tunnels = &mut self.gateway.tunnels;
+        if !self.registered || tunnels.all.len() >= MOST_TUNNELS {
+            return;
+        }
+        let (id, pass) = (tunnels.newest.next_tunnel(), tunnels.next_pass);
+        (tunnels.newest, tunnels.next_pass) = (id, pass + 1);
+        tunnels.sweep_at.get_or_insert(now.at + BETWEEN_SWEEPS);
+        tunnels.named.insert((end.broker, end.tunnel), id);
+        let (waiting, delayed, begun, running, bytes, hurried, is_ending) = Default::default();
+        let (client_id, heard) = (client.client_id, now.at);
+        let tunnel = Tunnel {
+            end,
+            pass,
+            client_id,
+            heard,
+            waiting,
+            delayed,
+            begun,
+            running,
+            bytes,
+            hurried,
+            is_ending,
+        };
+        tunnels.all.insert(id, tunnel);
+
+        // This broker's own policy holds, even if the gateway asks nobody for a name.
+        let rights = self.logins.rights_of(client.user.as_deref().unwrap_or(ANONYMOUS), client.address.ip());
+        let opened = Point { index: client.opened_at.min(self.index), ..self.point(now.at) };
+        let origin = Origin { certificate: client.user, ..Origin::from(client.address) };
+        self.connections.open(id, origin, Some(rights), opened);
+        self.connections.note_tunnel(id, client.has_asked_for_versions);
+        self.tell_gateway(end, FromTunnel::Opened { pass });
+    }
+
+    fn close_tunnel(&mut self, now: Now, id: ConnectionId, replicas: &mut ReplicaHandle) {
+        let tunnels = &mut self.gateway.tunnels;
+        let Some(Tunnel { end, begun, bytes, .. }) = tunnels.all.remove(&id) else { return };
+        tunnels.named.remove(&(end.broker, end.tunnel));
+        tunnels.bytes -= bytes;
+        self.tell_gateway(end, FromTunnel::Closed { begun: Some(begun) });
+        self.handle_gone(now, id, replicas);
+    }
+
+    /// Begins the requests whose turn has come.
+    fn run_tunnel(&mut self, now: Now, id: ConnectionId, replicas: &mut ReplicaHandle) {
+        while let Some((request, bytes)) = self.next_in_tunnel(now, id, replicas) {
+            let delay = self.delay(now.at, id, &request, replicas);
+            let tunnels = &mut self.gateway.tunnels;
+            let tunnel = tunnels.all.get_mut(&id).expect("it has a request");
+            if !delay.is_zero() {
+                tunnel.delayed = Some(request);
+                tunnels.delayed.insert((now.at + delay, id));
+                return;
+            }
+            tunnel.begun += 1;
+            tunnel.running.push_back((bytes, request.pipelines()));
+            self.handle_request(now, id, request, replicas);
+        }
+        let Some(tunnel) = self.gateway.tunnels.all.get_mut(&id) else { return };
+        if tunnel.is_ending && tunnel.running.is_empty() {
+            mark!("api: a leader hands a tunnel's requests back");
+            self.close_tunnel(now, id, replicas);
+        } else if let Some(number) = tunnel.hurried.take_if(|it| *it < tunnel.begun)
+            && number + 1 == tunnel.begun
+        {
+            self.fetches.hurry(now.at, id);
+        }
+    }
+
+    fn next_in_tunnel(
+        &mut self,
+        now: Now,
+        id: ConnectionId,
+        replicas: &mut ReplicaHandle,
+    ) -> Option<(Request, usize)> {
+        let tunnel = self.gateway.tunnels.all.get_mut(&id).filter(|it| !it.is_ending)?;
+        if let Some(request) = tunnel.delayed.take() {
+            return Some((request, 0));
+        }
+        let pipelines = matches!(tunnel.waiting.get(&tunnel.begun)?, TunnelRequest::Write(_));
+        if tunnel.running.back().is_some_and(|last| !(pipelines && last.1)) {
+            return None;
+        }
+        let next = tunnel.waiting.remove(&tunnel.begun)?;
+        let bytes = bytes_of(&next);
+        let request = match next {
+            TunnelRequest::Write(write) if write.batches.iter().all(|it| replicas.leading(it.id).is_ok()) => {
+                for &(partition, batch) in &write.failed {
+                    replicas.send(now, Message::Failed { connection: id, id: partition, batch });
+                }
+                Request::of_tunnel(write, &tunnel.client_id, replicas.image())
+            }
+            TunnelRequest::Write(_) => None,
+            TunnelRequest::Frame(frame) => Request::parse(frame).ok(),
+        };
+        tunnel.is_ending = request.is_none();
+        Some((request?, bytes))
+    }
+
+    fn answer_in_tunnel(&mut self, now: Now, id: ConnectionId, frame: Bytes, replicas: &mut ReplicaHandle) {
+        let tunnels = &mut self.gateway.tunnels;
+        let Some(tunnel) = tunnels.all.get_mut(&id) else { return };
+        let (end, number) = (tunnel.end, tunnel.begun - tunnel.running.len() as u64);
+        let (bytes, _) = tunnel.running.pop_front().expect("each request has one reply");
+        (tunnel.bytes, tunnels.bytes) = (tunnel.bytes - bytes, tunnels.bytes - bytes);
+        self.tell_gateway(end, FromTunnel::Answer { number, frame });
+        self.run_tunnel(now, id, replicas);
+    }
+
+    pub(super) fn poll_tunnels(&mut self, now: Now, replicas: &mut ReplicaHandle) {
+        while let Some(&(_, id)) = self.gateway.tunnels.delayed.first().filter(|it| it.0 <= now.at) {
+            self.gateway.tunnels.delayed.pop_first();
+            self.run_tunnel(now, id, replicas);
+        }
+        let tunnels = &mut self.gateway.tunnels;
+        if !tunnels.all.is_empty() {
+            tunnels.outputs.extend(self.connections.drain_those_of_tunnels());
+        }
+        while let Some(output) = self.gateway.tunnels.outputs.pop_front() {
+            match output {
+                Output::Reply(id, frame) => self.answer_in_tunnel(now, id, frame.to_bytes(), replicas),
+                Output::Close(id) => self.close_tunnel(now, id, replicas),
+                Output::Probe(id, _) if let Some(tunnel) = self.gateway.tunnels.all.get(&id) => {
+                    self.tell_gateway(tunnel.end, FromTunnel::Probe)
+                }
+                _ => {}
+            }
+        }
+        let tunnels = &mut self.gateway.tunnels;
+        if tunnels.sweep_at.take_if(|at| *at <= now.at).is_some() {
+            // One that still waits for a message has lost it.
+            let timeout = |it: &Tunnel| if it.waiting.is_empty() { IDLE_TIMEOUT } else { BETWEEN_SWEEPS };
+            let idle = tunnels.all.iter().filter(|(_, it)| it.heard + timeout(it) <= now.at);
+            let idle = Vec::from_iter(idle.map(|(&id, _)| id));
+            tunnels.sweep_at = (idle.len() < tunnels.all.len()).then_some(now.at + BETWEEN_SWEEPS);
+            idle.into_iter().for_each(|id| self.close_tunnel(now, id, replicas));
+        }
+    }
+}

@@ -1,0 +1,94 @@
+//! What a gateway and a leader say about one *tunnel*, which stands for a client's connection. Since cluster version 13.
+//!
+//! Any message may be lost, repeated or late. A leader begins the requests of a tunnel in the order of their numbers, and each once.
+
+use std::net::SocketAddr;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::PartitionId;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum TunnelMessage {
+    ToLeader(ToTunnel),
+    ToGateway(FromTunnel),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ToTunnel {
+    Open(TunnelClient),
+    /// `pass` is that of [`FromTunnel::Opened`], so a late opening lets no late request in.
+    Ask {
+        pass: u64,
+        number: u64,
+        request: TunnelRequest,
+    },
+    /// The fetch of this number is to wait for no more records.
+    Hurry(u64),
+    /// Answers [`FromTunnel::Probe`].
+    Present,
+    Close,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FromTunnel {
+    Opened {
+        pass: u64,
+    },
+    /// Kafka's response, with its header.
+    Answer {
+        number: u64,
+        frame: Bytes,
+    },
+    /// Is the client still there?
+    Probe,
+    /// No request from the number `begun` on was begun, or will be. It is `None` if the leader no longer knows.
+    Closed {
+        begun: Option<u64>,
+    },
+}
+
+/// What the gateway knows of its client.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TunnelClient {
+    pub address: SocketAddr,
+    pub user: Option<String>,
+    pub client_id: Vec<u8>,
+    pub has_asked_for_versions: bool,
+    /// The gateway's index of the metadata when the client connected.
+    pub opened_at: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum TunnelRequest {
+    Write(TunnelWrite),
+    /// Any other request of Kafka's, with its header.
+    Frame(Bytes),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TunnelWrite {
+    pub version: i16,
+    pub transactional_id: Option<String>,
+    pub batches: Vec<TunnelBatch>,
+    /// Transactional batches of this tunnel whose request the gateway has since failed for good.
+    pub failed: Vec<(PartitionId, crate::Sequence)>,
+}
+
+/// A batch whose records the gateway has checked, with what it has found. So no leader decompresses it on its data thread.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TunnelBatch {
+    pub id: PartitionId,
+    pub bytes: Bytes,
+    /// What its client sent, if it has been recompressed.
+    pub as_sent: Option<Bytes>,
+    pub has_outgrown: bool,
+    pub all_keyed: bool,
+    pub timestamps: (i64, i64),
+    pub first_record: u32,
+    pub plain_bytes: u32,
+    pub largest_inflated: u32,
+    /// Present if its client may have wound its sequence back: whether this is the first such request of its connection.
+    pub may_be_wound_back: Option<bool>,
+}
