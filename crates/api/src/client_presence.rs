@@ -5,7 +5,7 @@
 //! from after its client was last known to be *present*. That a connection has opened shows nothing, since that news may be as late.
 //!
 //! Most fenced requests are innocent, and many clients hand any error to the application. So the broker *probes*: it sends the
-//! first byte of the answer, and waits until the client's kernel has acknowledged that. A closed socket never does. If the
+//! first byte of the answer, and waits until the client's kernel has acknowledged that. (KafkaJS gets a whole frame instead.) A closed socket never does. If the
 //! last answer was given after the change, its acknowledgement does as well. No clock has a part in this.
 //!
 //! A socket can also outlive its client's interest, as a proxy's does, or that of librdkafka's admin client. So a *grave* change, which

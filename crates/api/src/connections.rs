@@ -11,6 +11,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use shoal_base::{BrokerId, Frame, Moment, ProducerOwner, TunnelClient, prefetch_value};
 use shoal_groups::Tick;
@@ -37,6 +38,8 @@ use crate::{Output, Request};
 const MISROUTED_MAY_STAY: Duration = Duration::from_secs(1);
 /// Of a request and its answer together. Below this, building the answer takes about a millisecond at most.
 const LARGE_ANSWER_BYTES: usize = 32 << 10;
+/// A correlation id that KafkaJS gives no request, and no body.
+const ANSWER_TO_NOTHING: &[u8] = &(-1_i32).to_be_bytes();
 /// Kafka's name for the user of a client that does not authenticate.
 pub(crate) const ANONYMOUS: &str = "ANONYMOUS";
 
@@ -113,6 +116,8 @@ struct Connection {
 /// What other requests than ordinary writes leave for their connection's later ones.
 #[derive(Default)]
 pub(crate) struct Notes {
+    /// See [`shoal_partitions::ExplicitFlow::opened`].
+    pub opened: i64,
     /// Of its first request.
     pub client_id: crate::request::ClientId,
     pub read_index_wait: ReadIndexWait,
@@ -174,7 +179,7 @@ impl Connections {
             limits: None,
             gaps: Gaps::default(),
             given_up: GivenUp::default(),
-            notes: Box::default(),
+            notes: Box::new(Notes { opened: now.at.micros(), ..Notes::default() }),
             fence: Box::new(ClientPresence::new(now)),
             has_sent_first_byte: false,
             asked: 0,
@@ -273,13 +278,14 @@ impl Connections {
             user: it.logged_in_as.clone().or_else(|| it.origin.certificate.clone()),
             client_id: it.notes.client_id.to_vec(),
             has_asked_for_versions: it.profile.has_asked_for_versions(),
-            opened_at: it.fence.opened.index,
+            index_at_opening: it.fence.opened.index,
+            opened: it.notes.opened,
         })
     }
 
-    pub fn note_tunnel(&mut self, id: ConnectionId, has_asked_for_versions: bool) {
+    pub fn note_tunnel(&mut self, id: ConnectionId, has_asked_for_versions: bool, opened: i64) {
         let profile = ClientProfile::of_tunnel(has_asked_for_versions);
-        self.open.get_mut(&id).into_iter().for_each(|it| it.profile = profile);
+        self.open.get_mut(&id).into_iter().for_each(|it| (it.profile, it.notes.opened) = (profile, opened));
     }
 
     /// For a leader that asks whether the client of its tunnel is still there.
@@ -301,10 +307,14 @@ impl Connections {
     pub fn probe(&mut self, id: ConnectionId, probe: Probe) {
         let Some(connection) = self.open.get_mut(&id).filter(|it| it.awaits_answer()) else { return };
         connection.fence.add_probe(probe);
-        let sends = probe.sends_first_byte
-            && !id.is_tunnel()
-            && !std::mem::replace(&mut connection.has_sent_first_byte, true);
-        self.outputs.push(Output::Probe(id, sends.then(Frame::first_byte)));
+        let frame = match probe.sends_first_byte && !id.is_tunnel() {
+            true if connection.profile.keeps_torn_answers() => {
+                Some(Bytes::from_static(ANSWER_TO_NOTHING).into())
+            }
+            true => (!std::mem::replace(&mut connection.has_sent_first_byte, true)).then(Frame::first_byte),
+            false => None,
+        };
+        self.outputs.push(Output::Probe(id, frame));
     }
 
     pub fn handle_acknowledged(&mut self, id: ConnectionId) {

@@ -204,7 +204,6 @@ impl Api {
         let rights = self.logins.greet(now, connection, &origin);
         let opened = self.point(now.at);
         self.connections.open(connection, origin, rights, opened);
-        self.gateway.handle_connected(connection);
     }
 
     /// A hint that a request of this connection will soon come.

@@ -13,6 +13,11 @@ pub struct Moment {
 
 impl Moment {
     pub const START: Self = Self { micros: 0 };
+
+    /// Since [`Self::START`], for sums that may lead to before that.
+    pub fn micros(self) -> i64 {
+        self.micros.try_into().unwrap_or(i64::MAX)
+    }
 }
 
 impl Add<Duration> for Moment {

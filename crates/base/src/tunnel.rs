@@ -17,7 +17,11 @@ pub enum TunnelMessage {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ToTunnel {
-    Open(TunnelClient),
+    /// `at` is in microseconds of the gateway's clock.
+    Open {
+        client: TunnelClient,
+        at: i64,
+    },
     /// `pass` is that of [`FromTunnel::Opened`], so a late opening lets no late request in.
     Ask {
         pass: u64,
@@ -47,6 +51,8 @@ pub enum FromTunnel {
     Closed {
         begun: Option<u64>,
     },
+    /// The leader would have closed the client's own connection.
+    HungUp,
 }
 
 /// What the gateway knows of its client.
@@ -57,7 +63,9 @@ pub struct TunnelClient {
     pub client_id: Vec<u8>,
     pub has_asked_for_versions: bool,
     /// The gateway's index of the metadata when the client connected.
-    pub opened_at: u64,
+    pub index_at_opening: u64,
+    /// When that was, in microseconds of the gateway's clock.
+    pub opened: i64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -70,6 +78,7 @@ pub enum TunnelRequest {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TunnelWrite {
     pub version: i16,
+    pub timeout_ms: u32,
     pub transactional_id: Option<String>,
     pub batches: Vec<TunnelBatch>,
     /// Transactional batches of this tunnel whose request the gateway has since failed for good.

@@ -1,8 +1,8 @@
 //! What the connections' side sends to the partitions, and what comes back. Nothing here borrows from either side.
 
 use shoal_base::{
-    BrokerId, LeaderEpoch, Marker, Moment, NewBatch, Now, Offset, PartitionId, Query, Ruling, Sequence,
-    Traces, TransactionMessage,
+    BrokerId, LeaderEpoch, Marker, NewBatch, Now, Offset, PartitionId, Query, Ruling, Sequence, Traces,
+    TransactionMessage,
 };
 use shoal_kafka_codec::ErrorCode;
 use shoal_replication::{Notice, SequenceHint, Waiter};
@@ -16,43 +16,17 @@ const _: () = {
     may_cross_threads::<(Message, Reply, Notice)>();
 };
 
-/// Never used twice. A later connection has a greater one.
-///
-/// The driver numbers its sockets in the low bits. A tunnel from another broker has those of the newest socket, and counts in the high ones.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+/// Chosen by the driver, and never used twice. A later connection has a higher one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ConnectionId(pub u64);
 
 impl ConnectionId {
-    const TUNNEL_BITS: u32 = 20;
-
-    #[inline]
-    fn rank(self) -> u64 {
-        self.0.rotate_left(Self::TUNNEL_BITS)
-    }
+    /// From here on they are not the driver's, and each stands for a client's connection to another broker.
+    pub const FIRST_TUNNEL: Self = Self(1 << 63);
 
     #[inline]
     pub fn is_tunnel(self) -> bool {
-        self.0.leading_zeros() < Self::TUNNEL_BITS
-    }
-
-    /// The least that is greater, and that no socket has.
-    pub fn next_tunnel(self) -> Self {
-        let next = Self((self.rank() + 1).rotate_right(Self::TUNNEL_BITS));
-        if next.is_tunnel() { next } else { next.next_tunnel() }
-    }
-}
-
-impl Ord for ConnectionId {
-    #[inline]
-    fn cmp(&self, other: &Self) -> std::cmp::Ordering {
-        self.rank().cmp(&other.rank())
-    }
-}
-
-impl PartialOrd for ConnectionId {
-    #[inline]
-    fn partial_cmp(&self, other: &Self) -> Option<std::cmp::Ordering> {
-        Some(self.cmp(other))
+        self >= Self::FIRST_TUNNEL
     }
 }
 
@@ -172,7 +146,8 @@ pub struct Transaction {
 #[derive(Clone, Copy)]
 pub struct ExplicitFlow {
     pub connection: ConnectionId,
-    pub opened: Moment,
+    /// When its client connected, in microseconds of this broker's clock. A tunnel's may have done so before that began.
+    pub opened: i64,
     /// The client may abort with a write in doubt and keep its epoch, so some of its retries must wait.
     pub may_reuse_sequences: bool,
     /// The client may send only some of its retries at a time.

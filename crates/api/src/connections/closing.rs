@@ -56,6 +56,8 @@ reasons! {
     /// The response cannot be encoded, or is too long to follow a probe.
     Unanswerable = "unanswerable",
     AuditLogFull = "audit_log_full",
+    /// A leader to which this broker had passed its requests on has hung up.
+    LeaderHungUp = "leader_hung_up",
 }
 
 /// How many connections have ended since the broker started, for each reason.

@@ -18,6 +18,10 @@ const NEWEST_PRODUCE_OF_AN_OLDER_SARAMA: i16 = 7;
 const NEWEST_FETCH_OF_OLD_KAFKA_PYTHON: i16 = 4;
 const NEWEST_FETCH_OF_KAFKA_GO: i16 = 10;
 
+/// Its client id unless that is set.
+const KAFKAJS: &[u8] = b"kafkajs";
+/// No release of Kafka had this as its newest, so no other library is known to use it.
+const OFFSET_COMMIT_OF_KAFKAJS: i16 = 5;
 const API_VERSIONS_OF_KAFKAJS: i16 = 2;
 pub(crate) const PRODUCE_OF_KAFKAJS: i16 = 7;
 const FETCH_OF_KAFKAJS: i16 = 11;
@@ -43,6 +47,8 @@ pub(crate) struct ClientProfile {
     /// It has asked for the versions in another version than KafkaJS does.
     has_greeted_otherwise: bool,
     was_shown_a_gateway: bool,
+    /// It has sent what only KafkaJS is known to.
+    has_mark_of_kafkajs: bool,
     /// KIP-1102, which librdkafka has since 2.10.
     can_rebootstrap: bool,
     is_java: bool,
@@ -70,6 +76,8 @@ impl ClientProfile {
         self.has_asked_for_versions |= key == ApiKey::ApiVersions;
         self.has_named_software |= key == ApiKey::ApiVersions && version >= 3;
         self.has_greeted_otherwise |= key == ApiKey::ApiVersions && version != API_VERSIONS_OF_KAFKAJS;
+        self.has_mark_of_kafkajs |= key == ApiKey::OffsetCommit && version == OFFSET_COMMIT_OF_KAFKAJS
+            || is_first && *request.client_id == *KAFKAJS;
         self.can_rebootstrap |= key == ApiKey::Metadata && version >= 13;
         if is_first {
             self.is_nameless =
@@ -156,6 +164,12 @@ impl ClientProfile {
     /// Sarama and kafka-go take some lists and descriptions that have an error for empty ones. The second names no software.
     pub fn may_overlook_errors(self) -> bool {
         self.is_nameless || self.is_sarama
+    }
+
+    /// KafkaJS keeps half an answer when it connects again, and then throws where no application can catch it. But it passes over a
+    /// whole one that answers nothing, which would break any other client's connection.
+    pub fn keeps_torn_answers(self) -> bool {
+        self.has_mark_of_kafkajs && self.may_be_kafkajs()
     }
 
     /// Sarama 1.45 never opens a closed connection again for an admin request.

@@ -421,7 +421,7 @@ impl Entry {
         let client = connections.profile(to.connection);
         let explicit = (to.header.version < IMPLICIT_FLOW).then(|| ExplicitFlow {
             connection: to.connection,
-            opened: connections.fence(to.connection).map_or(Moment::START, |it| it.opened.at),
+            opened: connections.notes(to.connection).map_or(0, |it| it.opened),
             may_reuse_sequences: client.may_reuse_sequences(),
             retries_in_rounds: client.retries_in_rounds(),
             owed: self.owed_key(to, connections),

@@ -17,15 +17,17 @@ use shoal_partitions::{ConnectionId, ReplicaHandle};
 use super::job::{Job, Kind, State};
 use super::tunnels::IDLE_TIMEOUT;
 use super::{FarEnd, Gateway, Post};
-use crate::connections::{Connections, Responder};
+use crate::connections::{Connections, Reason, Responder};
 use crate::{Api, topics};
 
 /// While any request waits. It paces what is tried again.
 const BETWEEN_REVIEWS: Duration = Duration::from_millis(50);
 /// A tunnel that is not open by then is tried the other way: through a third broker, or directly.
-const OPEN_TIMEOUT: Duration = Duration::from_millis(400);
+pub(super) const OPEN_TIMEOUT: Duration = Duration::from_millis(400);
 /// Of batches that one leader has not answered. They share its link with replication. The scheduler bounds those that wait here.
 const WINDOW: Threshold<usize> = threshold!("api: bytes of writes in the tunnels to one leader", 4 << 20, 1);
+/// Of one caller. Each event visits these, and the later ones wait.
+const MOST_ACTIVE_JOBS: usize = 64;
 /// What all waiting fetches may ask of their leaders together, and what one may ask of one leader. Each gets at least a batch.
 const FETCHED_BYTES: usize = 64 << 20;
 const FETCHED_BYTES_OF_A_LEADER: usize = 2 << 20;
@@ -121,7 +123,7 @@ impl Caller {
         let (pass, next_number, unanswered, failed, awaits_presence) = Default::default();
         let tunnel =
             Tunnel { end, path, pass, last_used: cx.now, next_number, unanswered, failed, awaits_presence };
-        tunnel.say(ToTunnel::Open(self.client.clone()), cx.post);
+        tunnel.say(ToTunnel::Open { client: self.client.clone(), at: cx.now.micros() }, cx.post);
         self.tunnels.insert(leader, tunnel);
     }
 
@@ -129,7 +131,7 @@ impl Caller {
     fn end_tunnel(&mut self, cx: &mut Context, leader: BrokerId, begun: Option<u64>) {
         let ended = self.tunnels.remove(&leader).expect("it was found there");
         ended.close(cx.books, cx.post);
-        for part in self.jobs.iter_mut().flat_map(|job| &mut job.parts) {
+        for part in self.jobs.iter_mut().take(MOST_ACTIVE_JOBS).flat_map(|job| &mut job.parts) {
             match part.state {
                 State::Sent { tunnel, number } if tunnel == ended.end.tunnel => {
                     self.is_resting = true;
@@ -145,7 +147,12 @@ impl Caller {
 
     /// Ends the tunnels in which a message may have been lost, or that their leaders may soon forget.
     fn check_tunnels(&mut self, cx: &mut Context) {
-        let overdue = self.jobs.iter().filter(|job| job.due <= cx.now).flat_map(|job| &job.parts);
+        let overdue = self
+            .jobs
+            .iter()
+            .take(MOST_ACTIVE_JOBS)
+            .filter(|job| job.due <= cx.now)
+            .flat_map(|job| &job.parts);
         let overdue = BTreeSet::from_iter(overdue.filter_map(|part| match part.state {
             State::Sent { tunnel, .. } => Some(tunnel),
             _ => None,
@@ -168,25 +175,27 @@ impl Caller {
     fn send(&mut self, cx: &mut Context) {
         // For each partition with an unsettled part, the tunnel that has all of those, if one does.
         let mut earlier = FxHashMap::<PartitionId, Option<u64>>::default();
-        for at in 0..self.jobs.len() {
+        for at in 0..self.jobs.len().min(MOST_ACTIVE_JOBS) {
             let mut ready = BTreeMap::<BrokerId, Vec<usize>>::new();
             for place in 0..self.jobs[at].parts.len() {
-                let job = &mut self.jobs[at];
-                let part = &mut job.parts[place];
+                let (job, now) = (&self.jobs[at], cx.now);
+                let (part, is_overdue, is_patient) =
+                    (&job.parts[place], job.due <= now, now < job.patient_until);
                 let Some(id) = part.unsettled() else { continue };
                 let way = match part.state {
                     State::Sent { tunnel, .. } => Some(tunnel),
-                    State::Unsent(error) if job.patient_until <= cx.now => {
-                        part.state = State::Failed(error);
-                        continue;
+                    State::Unsent(error) => {
+                        let is_in_turn =
+                            |end: &FarEnd| earlier.get(&id).is_none_or(|&it| it == Some(end.tunnel));
+                        let end = self.way_for(cx, id).filter(|it| is_in_turn(it) && !is_overdue);
+                        match end {
+                            Some(end) => ready.entry(end.broker).or_default().push(place),
+                            None if is_patient => {}
+                            None => self.jobs[at].parts[place].state = State::Failed(error),
+                        }
+                        end.map(|it| it.tunnel)
                     }
-                    _ => self
-                        .way_for(cx, id)
-                        .filter(|it| earlier.get(&id).is_none_or(|&way| way == Some(it.tunnel)))
-                        .map(|end| {
-                            ready.entry(end.broker).or_default().push(place);
-                            end.tunnel
-                        }),
+                    _ => unreachable!("it is unsettled"),
                 };
                 earlier.entry(id).and_modify(|it| *it = way.filter(|_| *it == way)).or_insert(way);
             }
@@ -343,7 +352,7 @@ impl Api {
         self.advance(now, connection, false, replicas, |caller, cx, _| {
             // KafkaJS has one request with sequences under way, so it has given up any earlier one, and uses its sequences again.
             if job.has_sequences() {
-                caller.jobs.iter_mut().for_each(|it| it.patient_until = cx.now);
+                caller.jobs.back_mut().into_iter().for_each(Job::give_up_retries);
             }
             caller.check_tunnels(cx);
             caller.jobs.push_back(job);
@@ -373,6 +382,10 @@ impl Api {
                 FromTunnel::Probe => {
                     tunnel.awaits_presence = true;
                     connections.probe_anew(connection, cx.now);
+                }
+                FromTunnel::HungUp => {
+                    connections.close(connection, Reason::LeaderHungUp);
+                    caller.end_tunnel(cx, from.broker, None);
                 }
                 FromTunnel::Closed { begun } => caller.end_tunnel(cx, from.broker, begun),
             }
@@ -412,9 +425,12 @@ impl Api {
         let (books, share) = (&mut callers.books, FETCHED_BYTES / callers.busy.len().max(1));
         let cx = &mut Context { now: now.at, connection, replicas, books, post, share };
         change(caller, cx, &mut self.connections);
+        if !caller.is_gone && !self.connections.is_open(connection) {
+            return callers.forget(connection, post);
+        }
         caller.hurry(cx, is_review);
         caller.send(cx);
-        let profile = self.connections.profile(connection);
+        let (profile, had_jobs) = (self.connections.profile(connection), caller.jobs.len());
         let hides_errors =
             caller.jobs.front().is_some_and(|it| profile.takes_partial_fetches(it.to.header.version));
         while let Some(job) = caller.take_finished(cx, is_review, hides_errors) {
@@ -422,6 +438,9 @@ impl Api {
                 self.fetches.note_answer(now.at, connection);
             }
             job.respond(now.at, &mut self.connections);
+        }
+        if had_jobs > MOST_ACTIVE_JOBS && caller.jobs.len() < had_jobs {
+            caller.send(cx);
         }
         if caller.jobs.is_empty() {
             callers.busy.remove(&connection);

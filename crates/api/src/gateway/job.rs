@@ -28,6 +28,8 @@ use crate::data::{CLOSING_EPOCH, ProduceQuota};
 
 /// For so long a part may wait for a leader, or be tried again. That outlasts a failover, and is well within KafkaJS's time-out.
 const PATIENCE: Duration = Duration::from_secs(10);
+/// The same where the leader refuses it for another reason than that it has moved. All sends of an idempotent KafkaJS wait meanwhile.
+const RETRIES_FOR: Duration = Duration::from_secs(2);
 /// The same for a part of a fetch, since the records of the other parts wait for it.
 const PATIENCE_OF_A_FETCH: Duration = Duration::from_secs(1);
 /// For a leader's answer, beyond a fetch's own wait. Leaders answer sooner, so by then a message has been lost.
@@ -40,10 +42,12 @@ pub(crate) struct Job {
     pub(super) to: Responder,
     pub(super) kind: Kind,
     pub(super) parts: Vec<Part>,
-    /// After this no part is sent.
+    /// After this a part fails unless it can be sent at once.
     pub(super) patient_until: Moment,
     /// After this no answer is awaited.
     pub(super) due: Moment,
+    /// See [`RETRIES_FOR`]. `None` once its client has gone on to another.
+    retries_until: Option<Moment>,
     throttled_until: Moment,
 }
 
@@ -51,7 +55,8 @@ pub(crate) struct Job {
 pub(super) enum Kind {
     Write {
         transactional_id: Option<String>,
-        is_awaited: bool,
+        /// `None` if no answer is awaited.
+        timeout: Option<Duration>,
         /// With the bytes that were charged to it.
         quota: Option<(Box<ProduceQuota>, usize)>,
     },
@@ -153,12 +158,10 @@ impl Part {
     }
 
     /// KafkaJS would repeat the whole send for one batch's error, with other sequences and perhaps other records. We repeat the same bytes.
-    fn settle(&mut self, answer: Answer) {
-        self.state = match (&self.asked, answer.error()) {
-            (Some((_, Asked::Write(_, Some(_)))), Some(error)) if error.is_retriable() => {
-                State::Unsent(error)
-            }
-            (Some((_, Asked::Offset(_))), Some(ErrorCode::NotLeaderOrFollower)) => State::MISDIRECTED,
+    fn settle(&mut self, answer: Answer, is_repeated: impl FnOnce(ErrorCode) -> bool) {
+        let is_harmless = matches!(self.asked, Some((_, Asked::Write(_, Some(_)) | Asked::Offset(_))));
+        self.state = match answer.error() {
+            Some(error) if is_harmless && is_repeated(error) => State::Unsent(error),
             _ => State::Answered(answer),
         };
     }
@@ -171,7 +174,15 @@ impl State {
 impl Job {
     fn new(now: Moment, to: Responder, kind: Kind, parts: Vec<Part>) -> Self {
         let (patient_until, due) = (now + PATIENCE, now + ANSWER_TIMEOUT);
-        Self { to, kind, parts, patient_until, due, throttled_until: now }
+        Self {
+            to,
+            kind,
+            parts,
+            patient_until,
+            due,
+            retries_until: Some(now + RETRIES_FOR),
+            throttled_until: now,
+        }
     }
 
     /// Charges the quota here, where the scheduler can hold the client to it. `timeout` is `None` if no answer is awaited.
@@ -188,7 +199,7 @@ impl Job {
         let charged = parts.iter().any(|it| it.asked.is_some()).then_some(bytes);
         let quota = ProduceQuota::find(connections, to.connection, timeout).map(Box::new);
         let throttled_until = quota.as_ref().map_or(now, |it| it.charge(now, connections, charged));
-        let kind = Kind::Write { transactional_id, is_awaited: timeout.is_some(), quota: quota.zip(charged) };
+        let kind = Kind::Write { transactional_id, timeout, quota: quota.zip(charged) };
         let patient_until = now + timeout.unwrap_or(PATIENCE).clamp(PATIENCE_OF_A_FETCH, PATIENCE);
         Self { patient_until, throttled_until, ..Self::new(now, to, kind, parts) }
     }
@@ -233,7 +244,11 @@ impl Job {
 
     /// Whether it is to be carried out even if its client has gone.
     pub(super) fn outlives_its_client(&self) -> bool {
-        matches!(self.kind, Kind::Write { is_awaited: false, .. })
+        matches!(self.kind, Kind::Write { timeout: None, .. })
+    }
+
+    pub(super) fn give_up_retries(&mut self) {
+        self.retries_until = None;
     }
 
     pub(super) fn has_sequences(&self) -> bool {
@@ -286,13 +301,20 @@ impl Job {
             };
         }
         match &self.kind {
-            Kind::Write { transactional_id, .. } => {
+            Kind::Write { transactional_id, timeout, .. } => {
+                let timeout_ms = timeout.unwrap_or_default().as_millis() as u32;
                 let batches = parts.iter().filter_map(|part| match &part.asked {
                     Some((_, Asked::Write(batch, _))) => Some(batch.clone()),
                     _ => None,
                 });
                 let (transactional_id, batches) = (transactional_id.clone(), batches.collect());
-                TunnelRequest::Write(TunnelWrite { version, transactional_id, batches, failed: Vec::new() })
+                TunnelRequest::Write(TunnelWrite {
+                    version,
+                    timeout_ms,
+                    transactional_id,
+                    batches,
+                    failed: Vec::new(),
+                })
             }
             Kind::Fetch { request, is_hurried } => {
                 let share = (request.max_bytes.max(0) as usize * places.len()).div_ceil(self.parts.len());
@@ -348,10 +370,18 @@ impl Job {
         };
         let throttle = Duration::from_millis(throttle_ms.unwrap_or(0).max(0) as u64);
         self.throttled_until = self.throttled_until.max(now + throttle);
+        // A leader may refuse a transaction's batch in order to hear it from the client again.
+        let is_transactional = matches!(self.kind, Kind::Write { transactional_id: Some(_), .. });
+        let is_repeated = |error: ErrorCode| {
+            self.retries_until.is_some_and(|until| {
+                error == ErrorCode::NotLeaderOrFollower
+                    || error.is_retriable() && !is_transactional && now < until
+            })
+        };
         let mut is_any_unsent = false;
         for part in self.parts.iter_mut().filter(|it| it.was_sent(sent)) {
             match answers.get_mut(&(part.topic.clone(), part.index)).and_then(VecDeque::pop_front) {
-                Some(answer) => part.settle(answer),
+                Some(answer) => part.settle(answer, is_repeated),
                 None if matches!(self.kind, Kind::Fetch { .. }) => part.state = State::LeftOut,
                 None => part.state = State::Failed(ErrorCode::RequestTimedOut),
             }
@@ -378,11 +408,11 @@ impl Job {
             };
         }
         match self.kind {
-            Kind::Write { is_awaited, quota, .. } => {
+            Kind::Write { timeout, quota, .. } => {
                 if let Some((quota, bytes)) = quota.filter(|_| is_all_refused) {
                     quota.refund(connections, bytes);
                 }
-                if !is_awaited {
+                if timeout.is_none() {
                     return connections.end_unawaited_write(self.to, refused > 0);
                 }
                 let refusal = |it| PartitionProduceResponse::default().with_index(it).with_base_offset(-1);

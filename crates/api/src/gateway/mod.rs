@@ -59,10 +59,6 @@ impl Gateway {
         }
     }
 
-    pub fn handle_connected(&mut self, connection: ConnectionId) {
-        self.tunnels.handle_connected(connection);
-    }
-
     pub fn handle_image(&mut self, now: Moment) {
         self.callers.review_by(now);
     }

@@ -4,16 +4,19 @@
 //! again, to whoever leads by then, and none is stored twice or overtaken.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use bytes::Bytes;
 use shoal_base::{
-    BrokerId, FromTunnel, Moment, Now, Threshold, ToTunnel, TunnelClient, TunnelMessage, TunnelRequest,
-    earliest, mark, threshold,
+    BrokerId, FromTunnel, Moment, Now, Recent, Threshold, ToTunnel, TunnelClient, TunnelMessage,
+    TunnelRequest, earliest, mark, threshold,
 };
+use shoal_metadata::BrokerState;
 use shoal_partitions::{ConnectionId, Message, ReplicaHandle};
 
 use super::FarEnd;
+use super::callers::OPEN_TIMEOUT;
 use crate::client_presence::Point;
 use crate::connections::ANONYMOUS;
 use crate::{Api, Origin, Output, Request};
@@ -28,8 +31,9 @@ const MOST_BYTES: Threshold<usize> = threshold!("api: bytes of requests in a lea
 pub(super) struct Tunnels {
     all: BTreeMap<ConnectionId, Tunnel>,
     named: BTreeMap<(BrokerId, u64), ConnectionId>,
-    /// Of any connection.
-    newest: ConnectionId,
+    /// By its gateway's clock and then by ours, when each client connected. All its tunnels must agree on that, however long their openings took.
+    openings: Recent<(BrokerId, SocketAddr, i64), i64, MOST_TUNNELS>,
+    next_id: ConnectionId,
     next_pass: u64,
     /// Of [`MOST_BYTES`].
     bytes: usize,
@@ -68,11 +72,17 @@ fn bytes_of(request: &TunnelRequest) -> usize {
 impl Tunnels {
     pub fn new(seed: u64) -> Self {
         let (all, named, bytes, outputs, delayed, sweep_at) = Default::default();
-        Self { all, named, newest: ConnectionId(0), next_pass: seed >> 1, bytes, outputs, delayed, sweep_at }
-    }
-
-    pub fn handle_connected(&mut self, connection: ConnectionId) {
-        self.newest = self.newest.max(connection);
+        Self {
+            all,
+            named,
+            openings: Recent::default(),
+            next_id: ConnectionId::FIRST_TUNNEL,
+            next_pass: seed >> 1,
+            bytes,
+            outputs,
+            delayed,
+            sweep_at,
+        }
     }
 
     pub fn deadline(&self) -> Option<Moment> {
@@ -92,11 +102,19 @@ impl Api {
         said: ToTunnel,
         replicas: &mut ReplicaHandle,
     ) {
+        // A gateway that has stood still may have requests that their clients gave up long ago.
+        let is_fenced = replicas
+            .image()
+            .broker(from.broker)
+            .is_some_and(|it| it.health.broker_state == BrokerState::Fenced);
+        if is_fenced && matches!(said, ToTunnel::Ask { .. }) {
+            return self.tell_gateway(from, FromTunnel::HungUp);
+        }
         let tunnels = &mut self.gateway.tunnels;
         let found = tunnels.named.get(&(from.broker, from.tunnel)).map(|id| (*id, tunnels.all.get_mut(id)));
         let Some((id, Some(tunnel))) = found else {
             return match said {
-                ToTunnel::Open(client) => self.open_tunnel(now, from, client),
+                ToTunnel::Open { client, at } => self.open_tunnel(now, from, client, at),
                 ToTunnel::Ask { .. } => self.tell_gateway(from, FromTunnel::Closed { begun: None }),
                 ToTunnel::Hurry(_) | ToTunnel::Present | ToTunnel::Close => {}
             };
@@ -110,7 +128,7 @@ impl Api {
                     (tunnel.bytes, tunnels.bytes) = (tunnel.bytes + bytes, tunnels.bytes + bytes);
                 }
             }
-            ToTunnel::Open(_) | ToTunnel::Ask { .. } => {}
+            ToTunnel::Open { .. } | ToTunnel::Ask { .. } => {}
             ToTunnel::Hurry(number) => tunnel.hurried = tunnel.hurried.max(Some(number)),
             ToTunnel::Present => self.connections.handle_acknowledged(id),
             ToTunnel::Close => return self.close_tunnel(now, id, replicas),
@@ -118,13 +136,19 @@ impl Api {
         self.run_tunnel(now, id, replicas);
     }
 
-    fn open_tunnel(&mut self, now: Now, end: FarEnd, client: TunnelClient) {
+    fn open_tunnel(&mut self, now: Now, end: FarEnd, client: TunnelClient, sent_at: i64) {
         let tunnels = &mut self.gateway.tunnels;
         if !self.registered || tunnels.all.len() >= MOST_TUNNELS {
             return;
         }
-        let (id, pass) = (tunnels.newest.next_tunnel(), tunnels.next_pass);
-        (tunnels.newest, tunnels.next_pass) = (id, pass + 1);
+        let (id, pass) = (tunnels.next_id, tunnels.next_pass);
+        (tunnels.next_id.0, tunnels.next_pass) = (id.0 + 1, pass + 1);
+        let key = (end.broker, client.address, client.opened);
+        let latest = now.at.micros() - (sent_at - client.opened);
+        // The gateway uses no tunnel whose opening took longer.
+        let is_sound = |known: &i64| *known < latest + OPEN_TIMEOUT.as_micros() as i64;
+        let connected = tunnels.openings.get(&key).copied().filter(is_sound).unwrap_or(latest);
+        tunnels.openings.insert(key, connected);
         tunnels.sweep_at.get_or_insert(now.at + BETWEEN_SWEEPS);
         tunnels.named.insert((end.broker, end.tunnel), id);
         let (waiting, delayed, begun, running, bytes, hurried, is_ending) = Default::default();
@@ -146,10 +170,10 @@ impl Api {
 
         // This broker's own policy holds, even if the gateway asks nobody for a name.
         let rights = self.logins.rights_of(client.user.as_deref().unwrap_or(ANONYMOUS), client.address.ip());
-        let opened = Point { index: client.opened_at.min(self.index), ..self.point(now.at) };
+        let opened = Point { index: client.index_at_opening.min(self.index), ..self.point(now.at) };
         let origin = Origin { certificate: client.user, ..Origin::from(client.address) };
         self.connections.open(id, origin, Some(rights), opened);
-        self.connections.note_tunnel(id, client.has_asked_for_versions);
+        self.connections.note_tunnel(id, client.has_asked_for_versions, connected);
         self.tell_gateway(end, FromTunnel::Opened { pass });
     }
 
@@ -181,9 +205,7 @@ impl Api {
         if tunnel.is_ending && tunnel.running.is_empty() {
             mark!("api: a leader hands a tunnel's requests back");
             self.close_tunnel(now, id, replicas);
-        } else if let Some(number) = tunnel.hurried.take_if(|it| *it < tunnel.begun)
-            && number + 1 == tunnel.begun
-        {
+        } else if tunnel.hurried.is_some_and(|it| it + 1 >= tunnel.begun) {
             self.fetches.hurry(now.at, id);
         }
     }
@@ -240,7 +262,10 @@ impl Api {
         while let Some(output) = self.gateway.tunnels.outputs.pop_front() {
             match output {
                 Output::Reply(id, frame) => self.answer_in_tunnel(now, id, frame.to_bytes(), replicas),
-                Output::Close(id) => self.close_tunnel(now, id, replicas),
+                Output::Close(id) if let Some(tunnel) = self.gateway.tunnels.all.get(&id) => {
+                    self.tell_gateway(tunnel.end, FromTunnel::HungUp);
+                    self.close_tunnel(now, id, replicas)
+                }
                 Output::Probe(id, _) if let Some(tunnel) = self.gateway.tunnels.all.get(&id) => {
                     self.tell_gateway(tunnel.end, FromTunnel::Probe)
                 }

@@ -32,6 +32,8 @@ struct Writer {
     epoch: i16,
     /// It has left all before this one.
     connection: ConnectionId,
+    /// Connections are ordered by this first, since a tunnel can be much younger than the connection that it stands for.
+    opened: i64,
     /// In which it last wrote, if we led then.
     leader_epoch: Option<LeaderEpoch>,
     /// The log has no batch of its epoch before this.
@@ -77,7 +79,7 @@ impl Writers {
         &mut self,
         id: PartitionId,
         batch: Sequence,
-        (connection, opened): (ConnectionId, Moment),
+        (connection, opened): (ConnectionId, i64),
         replicas: &Replicas,
     ) -> bool {
         self.sweep_if_due(replicas);
@@ -88,6 +90,7 @@ impl Writers {
         let new = || Writer {
             epoch,
             connection,
+            opened,
             leader_epoch,
             epoch_began: None,
             failed: None,
@@ -109,7 +112,8 @@ impl Writers {
         }
         // It may have sent this in an earlier term of ours, aborted, and begun this transaction at another leader.
         let has_led_before = |it: &Leading| {
-            opened <= it.elected_at && self.first_terms.get(&id).is_some_and(|&first| first < it.epoch)
+            opened <= it.elected_at.micros()
+                && self.first_terms.get(&id).is_some_and(|&first| first < it.epoch)
         };
         if connection == writer.connection
             && !has_seen_all
@@ -117,9 +121,10 @@ impl Writers {
             && marker.is_some()
             && log.is_some_and(|it| it.transactions().open().contains_key(&producer))
         {
-            (writer.connection, writer.leader_epoch) = (connection.next_tunnel(), leader_epoch);
+            (writer.connection.0, writer.leader_epoch) = (connection.0 + 1, leader_epoch);
         }
-        let has_moved = connection > writer.connection || !has_seen_all;
+        let order = (opened, connection).cmp(&(writer.opened, writer.connection));
+        let has_moved = order.is_gt() || !has_seen_all;
         if has_moved {
             let aborted =
                 log.zip(marker).filter(|(log, marker)| !log.transactions().may_have_committed(marker));
@@ -127,9 +132,10 @@ impl Writers {
             if let Some(end) = end.filter(|&end| writer.doubt.is_none_or(|it| it.end != end)) {
                 writer.doubt = Some(AmbiguousRetry { end, until: None, rounds: 0 });
             }
-            (writer.connection, writer.failed) = (writer.connection.max(connection), None);
+            (writer.opened, writer.connection) = (writer.opened, writer.connection).max((opened, connection));
+            writer.failed = None;
         }
-        if connection < writer.connection {
+        if order.is_lt() {
             return false;
         }
         (writer.leader_epoch, writer.is_recent) = (leader_epoch, true);

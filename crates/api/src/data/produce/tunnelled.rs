@@ -40,7 +40,7 @@ impl Produce {
         Some(Self {
             transactional_id: write.transactional_id.map(Into::into),
             acks: -1,
-            timeout: Duration::ZERO,
+            timeout: Duration::from_millis(write.timeout_ms.into()),
             has_bytes_of_kafkajs: false,
             has_unsafe_signature: false,
             may_be_split: false,
