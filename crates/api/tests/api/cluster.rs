@@ -240,11 +240,16 @@ impl Cluster {
         let client = self.connect(leader);
         self.send(client, version, write);
         for _there_and_back in 0..2 {
-            for (link, to, frame) in std::mem::take(&mut self.in_flight) {
-                self.tell(to, |it, now| it.handle_frame(now, link, frame));
-            }
-            self.settle();
+            self.deliver_once();
         }
+    }
+
+    /// What is on its way arrives, although the network is silent.
+    pub fn deliver_once(&mut self) {
+        for (link, to, frame) in std::mem::take(&mut self.in_flight) {
+            self.tell(to, |it, now| it.handle_frame(now, link, frame));
+        }
+        self.settle();
     }
 
     fn deliver(&mut self) -> bool {

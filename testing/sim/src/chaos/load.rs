@@ -219,6 +219,11 @@ impl Crowd {
     async fn subscribe(&self, sim: &Sim, partitions: &[TopicPartition]) {
         let mut subscriber = sim.subscriber(partitions);
         subscriber.max_bytes = sim.roll(|dice| dice.scale(500, 1 << 20)) as i32;
+        let uses_gateways = sim.roll(|dice| dice.chance(0.3));
+        while uses_gateways && !self.stopping.get() {
+            subscriber.poll_at_a_gateway(sim.roll(|dice| dice.scale(1, 100))).await;
+            sim.sleep(ms(100)).await;
+        }
         while !self.stopping.get() || self.is_producing(sim) || !subscriber.has_caught_up() {
             subscriber.poll().await;
         }
@@ -240,6 +245,9 @@ impl Crowd {
             producer.backdates = dice.chance(0.1);
             producer.adds_headers = dice.chance(0.1);
             producer.set_staleness(dice.pick(&[0.0, 0.1, 0.5]));
+            if dice.chance(0.15) {
+                producer.use_gateways();
+            }
             while !self.stopping.get() && !producer.was_evicted && !dice.chance(0.01) {
                 for _ in 0..dice.pick(&[1, 1, 1, 1, 1, 1, 2, 5]) {
                     producer.enqueue(dice.pick(&[1, 1, 1, 2, 6])).await;

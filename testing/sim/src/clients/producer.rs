@@ -24,6 +24,8 @@ const WINDOW: usize = 5;
 const REFRESH: Duration = ms(50);
 /// The first with hints to the new leader.
 const VERSION: i16 = 10;
+/// A gateway passes it on. Its refusals have no words.
+const VERSION_FOR_GATEWAYS: i16 = 6;
 const MOST_HEADERS: u32 = 8;
 const HEADER_BYTES: usize = 12;
 const BACKDATED_BY_MS: i64 = 30 * 86_400_000;
@@ -44,6 +46,7 @@ pub struct Producer {
     pub adds_headers: bool,
     /// Of the producer. It must not change once a batch has been sent.
     pub epoch: i16,
+    version: i16,
     sim: Sim,
     partition: TopicPartition,
     route: Route,
@@ -123,6 +126,7 @@ impl Sim {
             adds_headers: false,
             epoch: 0,
             skipped: 0,
+            version: VERSION,
             sim: self.clone(),
             partition: partition.clone(),
             route: Route::new(self, partition),
@@ -141,6 +145,14 @@ impl Producer {
     /// How often it goes back to an old leader after a failure, instead of asking who leads now.
     pub fn set_staleness(&mut self, probability: f64) {
         self.route.staleness = probability;
+    }
+
+    /// From now on it writes as a client that is shown a gateway does, and mostly at brokers that do not lead.
+    pub fn use_gateways(&mut self) {
+        (self.version, self.route.strays, self.moves_on) = (VERSION_FOR_GATEWAYS, 0.8, false);
+        if self.codec == Codec::Zstd {
+            self.codec = Codec::Gzip;
+        }
     }
 
     /// Only a log that has forgotten the producer lets it do so.
@@ -182,7 +194,7 @@ impl Producer {
             self.enqueue(1).await;
         }
         let (first, (request, sent)) = (self.window[0].first, self.prepare(0));
-        let answer = self.sim.connect(broker).call(&request, VERSION, self.request_timeout).await?;
+        let answer = self.sim.connect(broker).call(&request, self.version, self.request_timeout).await?;
         self.take_answer(broker, first, sent, &answer)
     }
 
@@ -220,7 +232,9 @@ impl Producer {
         let bytes = Bytes::copy_from_slice(&batch);
         let headers = if self.adds_headers { count * MOST_HEADERS } else { 0 };
         self.sim.world().checks.ledger.weigh(first, bytes.len() + headers as usize * HEADER_BYTES);
-        self.window.push_back(Batch { first, number, count, bytes, attempts: 0, acknowledged: false });
+        // A gateway may repeat it.
+        let attempts = u32::from(self.version == VERSION_FOR_GATEWAYS);
+        self.window.push_back(Batch { first, number, count, bytes, attempts, acknowledged: false });
     }
 
     /// Until every batch is acknowledged.
@@ -253,7 +267,7 @@ impl Producer {
             let first = batch.first;
             if !batch.acknowledged && self.in_flight.iter().all(|(sent, _)| *sent != first) {
                 let (request, sent) = self.prepare(at);
-                self.route.connection().await.send(&request, VERSION);
+                self.route.connection().await.send(&request, self.version);
                 self.in_flight.push_back((first, sent));
             }
         }
@@ -356,9 +370,9 @@ impl Producer {
             let new = self.window.iter().find(|batch| batch.first == first && batch.attempts == 1);
             // Its original may be gone, and then only a checksum is left to go by.
             let may_differ = self.adds_headers || world.checks.ledger.has_left_a_codec(partition);
-            if answer.error_message.as_deref() == Some(shoal_api::EVICTED_MESSAGE)
-                && (world.checks.ledger.allows_evictions || may_differ && new.is_none())
-            {
+            let is_evicted = answer.error_message.as_deref() == Some(shoal_api::EVICTED_MESSAGE)
+                || self.version == VERSION_FOR_GATEWAYS && error == ResponseError::UnknownServerError;
+            if is_evicted && (world.checks.ledger.allows_evictions || may_differ && new.is_none()) {
                 if new
                     .is_some_and(|it| !world.checks.evictions.may_be_mistaken(partition, self.id, it.number))
                 {

@@ -18,6 +18,8 @@ pub struct Route {
     partition: TopicPartition,
     /// How often it tries a broker that led before, instead of asking who leads now.
     pub staleness: f64,
+    /// How often it goes to any broker at all, as to a gateway.
+    pub strays: f64,
     connection: Option<Connection>,
     hint: Option<BrokerId>,
     past_leaders: Vec<BrokerId>,
@@ -33,6 +35,7 @@ impl Route {
             sim,
             partition,
             staleness: 0.0,
+            strays: 0.0,
             connection: None,
             hint: None,
             past_leaders: Vec::new(),
@@ -52,6 +55,9 @@ impl Route {
                 self.sim.roll(|dice| dice.chance(self.staleness).then(|| dice.pick_any(&self.past_leaders)));
             let leader = match stale.flatten().copied().or(self.hint.take()) {
                 Some(leader) => Some(leader),
+                None if self.strays > 0.0 && self.sim.roll(|dice| dice.chance(self.strays)) => {
+                    Some(self.sim.any_broker())
+                }
                 None => self.ask_any_broker().await,
             };
             self.past_leaders.extend(leader);

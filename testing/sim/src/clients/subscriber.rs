@@ -14,6 +14,8 @@ use crate::{Sim, ms, secs};
 
 /// The first that names topics by their ids.
 const VERSION: i16 = 13;
+/// As KafkaJS has it.
+const VERSION_FOR_GATEWAYS: i16 = 11;
 const MAX_WAIT_MS: i32 = 300;
 
 pub struct Subscriber {
@@ -62,6 +64,38 @@ impl Subscriber {
             self.session = Some(session);
         } else {
             self.sim.sleep(ms(100)).await;
+        }
+    }
+
+    /// Reads all its partitions at any one broker, as KafkaJS does at its gateway, until that refuses one or `polls` are done.
+    pub async fn poll_at_a_gateway(&mut self, polls: u64) {
+        let mut connection = self.sim.connect(self.sim.any_broker());
+        for _ in 0..polls {
+            let topics = self.positions.iter().map(|(partition, &position)| {
+                let wanted = FetchPartition::default()
+                    .with_partition(partition.index)
+                    .with_fetch_offset(position)
+                    .with_partition_max_bytes(self.max_bytes);
+                FetchTopic::default().with_topic(partition.topic_name()).with_partitions(vec![wanted])
+            });
+            let request = FetchRequest::default()
+                .with_max_wait_ms(MAX_WAIT_MS)
+                .with_min_bytes(1)
+                .with_max_bytes(self.max_bytes)
+                .with_topics(topics.collect());
+            let Ok(answer) = connection.call(&request, VERSION_FOR_GATEWAYS, secs(2)).await else { return };
+            let mut is_refused = false;
+            for part in answer.responses {
+                for data in part.partitions {
+                    let partition =
+                        TopicPartition { topic: part.topic.as_str().into(), index: data.partition_index };
+                    is_refused |= data.error_code != 0;
+                    self.take(connection.broker, &partition, &data).await;
+                }
+            }
+            if is_refused {
+                return;
+            }
         }
     }
 

@@ -1,0 +1,231 @@
+//! KafkaJS is shown one broker that leads everything, and that passes its requests on.
+
+use shoal_api::Origin;
+use shoal_base::{NewBatch, Sequence};
+use shoal_kafka_codec::ErrorCode;
+use shoal_kafka_codec::messages::*;
+use shoal_metadata::{Admin, Done, Operation, Record, ResourceKind};
+use shoal_records::Codec;
+
+use crate::cluster::{Client, Cluster, TOPIC, partition};
+use crate::locked::{allowing, origin};
+use crate::produce::outcomes;
+use crate::requests::{batch, fetch, fetched, produce, small, topic};
+use crate::samples::{add, of};
+
+const TIMED_OUT: i16 = 7;
+
+/// Brokers 0 and 1 each lead the partition of their number.
+fn spread(mut cluster: Cluster) -> Cluster {
+    cluster.elect(1, 1);
+    cluster.wait(200);
+    cluster
+}
+
+fn leaders(cluster: &mut Cluster, client: Client, version: i16) -> Vec<i32> {
+    let request = of(|it: &mut MetadataRequest| add(it.topics.insert(Vec::new())).name = Some(topic()));
+    cluster.call(client, version, &request).topics[0].partitions.iter().map(|it| it.leader_id.0).collect()
+}
+
+/// As KafkaJS would, to each of these partitions.
+fn write(indexes: &[i32], batch: &NewBatch) -> ProduceRequest {
+    let mut bytes = batch.to_vec();
+    bytes[12..16].fill(0); // the leader's epoch
+    produce(&Vec::from_iter(indexes.iter().map(|&index| (index, &*bytes)))).with_timeout_ms(5000)
+}
+
+fn answer(cluster: &mut Cluster, client: Client) -> Option<Vec<(i16, i64)>> {
+    cluster.receive::<ProduceRequest>(client, 7).map(|it| outcomes(&it))
+}
+
+fn end(cluster: &Cluster, broker: usize, index: u32) -> i64 {
+    cluster.brokers[broker].replicas.log(partition(index)).unwrap().end()
+}
+
+#[test]
+fn every_broker_shows_kafkajs_the_same_one_leader_and_other_clients_the_true_ones() {
+    let mut cluster = spread(Cluster::new(2));
+    let client = cluster.connect(0);
+    assert_eq!(leaders(&mut cluster, client, 6), [0, 1], "brokers of an earlier release pass nothing on");
+
+    let mut cluster = cluster.upgraded();
+    let mut shown_to = |host| {
+        let shown = [0, 1, 2].map(|broker| {
+            let client = cluster.connect_from(broker, origin(host, false));
+            leaders(&mut cluster, client, 6)
+        });
+        assert!(shown.iter().flatten().all(|&it| it == shown[0][0]), "{shown:?}");
+        shown[0][0]
+    };
+    let gateways = Vec::from_iter((0..32).map(&mut shown_to));
+    assert!(gateways.contains(&0) && gateways.contains(&1) && !gateways.contains(&2), "{gateways:?}");
+
+    assert_eq!(leaders(&mut cluster, client, 7), [0, 1]);
+    cluster.call(client, 0, &ApiVersionsRequest::default());
+    assert_eq!(leaders(&mut cluster, client, 6), [0, 1], "it has greeted as kafka-go does");
+}
+
+#[test]
+fn a_gateway_has_each_batch_stored_by_its_leader_and_in_order() {
+    let mut cluster = spread(Cluster::new(2).upgraded());
+    let client = cluster.connect(0);
+    cluster.silent = true;
+    (0..100).for_each(|_| cluster.send(client, 7, &write(&[1, 0, 9], &small())));
+    cluster.silent = false;
+    cluster.wait(100);
+    let unknown = (ErrorCode::UnknownTopicOrPartition.code(), -1);
+    for offset in 0..100 {
+        assert_eq!(answer(&mut cluster, client).unwrap(), [(0, offset), (0, offset), unknown]);
+    }
+
+    let of_another_client = produce(&[(1, &small())]);
+    let refused = outcomes(&cluster.ask(0, 7, &of_another_client));
+    assert_eq!(refused, [(ErrorCode::NotLeaderOrFollower.code(), -1)]);
+}
+
+#[test]
+fn a_client_that_is_taken_for_kafkajs_is_served_in_its_own_versions() {
+    let mut cluster = spread(Cluster::new(2).upgraded());
+    let client = cluster.connect(0);
+    leaders(&mut cluster, client, 6);
+    assert_eq!(outcomes(&cluster.call(client, 3, &produce(&[(1, &small())]))), [(0, 0)]);
+    assert_eq!(fetched(&cluster.call(client, 4, &fetch(&[(1, 0)]))), [(1, 0, vec![0])]);
+}
+
+#[test]
+fn writes_that_reach_a_deposed_leader_go_on_to_the_next_once_and_in_order() {
+    let mut cluster = spread(Cluster::new(2).upgraded());
+    let client = cluster.connect(0);
+    cluster.call(client, 7, &write(&[0, 1], &small()));
+    cluster.commit_at(&[1, 2], [cluster.election(1, 0)]);
+    (0..3).for_each(|_| cluster.send(client, 7, &write(&[0, 1], &small())));
+    cluster.wait(200);
+    assert_eq!(answer(&mut cluster, client), None);
+
+    cluster.show_image(0, &shoal_metadata::Delta::everything());
+    cluster.wait(200);
+    for offset in 1..4 {
+        assert_eq!(answer(&mut cluster, client).unwrap(), [(0, offset); 2]);
+    }
+    assert_eq!([0, 1].map(|index| end(&cluster, 0, index)), [4, 4]);
+}
+
+#[test]
+fn a_batch_in_doubt_is_repeated_only_if_it_has_a_sequence() {
+    let numbered = Sequence { producer: 7, epoch: 0, first: 0, last: 0 };
+    for (sequence, is_confirmed) in [(None, false), (Some(numbered), true)] {
+        let mut cluster = spread(Cluster::new(2).upgraded());
+        let client = cluster.connect(0);
+        cluster.call(client, 7, &write(&[1], &small()));
+        cluster.silent = true;
+        cluster.send(client, 7, &write(&[1], &batch(&[1], 10, Codec::None, sequence)));
+        cluster.deliver_once();
+        assert_eq!(end(&cluster, 1, 1), 2, "the leader has appended it");
+        cluster.elect(1, 0);
+        cluster.silent = false;
+        cluster.wait(500);
+        let (error, _) = answer(&mut cluster, client).unwrap()[0];
+        assert_eq!(error == 0, is_confirmed, "{error}");
+        assert!(end(&cluster, 0, 1) <= 1 + i64::from(is_confirmed));
+    }
+}
+
+#[test]
+fn a_write_that_no_leader_answers_fails_and_frees_its_gateway() {
+    let mut cluster = spread(Cluster::new(2).upgraded());
+    let client = cluster.connect(0);
+    cluster.call(client, 7, &write(&[1], &small()));
+    cluster.silent = true;
+    cluster.send(client, 7, &write(&[1], &small()));
+    cluster.wait(21_000);
+    assert_eq!(answer(&mut cluster, client).unwrap(), [(TIMED_OUT, -1)]);
+    assert_eq!(cluster.brokers[0].api.deadline(), None);
+}
+
+#[test]
+fn a_write_that_wants_no_answer_is_passed_on_after_its_client_has_gone() {
+    for (acks, stored) in [(0, 1), (-1, 0)] {
+        let mut cluster = spread(Cluster::new(2).upgraded());
+        let client = cluster.connect(0);
+        cluster.silent = true;
+        cluster.send(client, 7, &write(&[1], &small()).with_acks(acks));
+        cluster.hang_up(client);
+        cluster.silent = false;
+        cluster.wait(100);
+        assert_eq!(end(&cluster, 1, 1), stored);
+        assert_eq!(
+            [0, 1].map(|it| cluster.brokers[it]
+                .api
+                .deadline()
+                .filter(|&at| at < cluster.now.at + std::time::Duration::from_secs(9))),
+            [None; 2]
+        );
+    }
+}
+
+#[test]
+fn the_leader_judges_by_the_rights_of_the_gateways_client() {
+    let mut cluster = spread(Cluster::new(2).upgraded());
+    // The gateway itself demands nothing.
+    cluster.lock(1);
+    let [may_write, may_read] = [Operation::Write, Operation::Read]
+        .map(|it| Record::AclAdded(allowing("ann", it, ResourceKind::Topic, TOPIC)));
+    cluster.commit([may_write, may_read]);
+    cluster.wait(200);
+    let denied = ErrorCode::TopicAuthorizationFailed.code();
+    for (user, error) in [(Some("ann"), 0), (Some("bob"), denied), (None, denied)] {
+        let client = cluster.connect_from(0, Origin { certificate: user.map(Into::into), ..origin(1, true) });
+        assert_eq!(outcomes(&cluster.call(client, 7, &write(&[1], &small())))[0].0, error, "{user:?}");
+        let batches = Vec::from_iter((error == 0).then_some(0));
+        assert_eq!(fetched(&cluster.call(client, 11, &fetch(&[(1, 0)]))), [(1, error, batches)]);
+    }
+}
+
+#[test]
+fn a_fetch_at_a_gateway_waits_for_the_first_record_at_any_leader() {
+    let mut cluster = spread(Cluster::new(2).upgraded());
+    let client = cluster.connect(0);
+    for (index, positions, expected) in [
+        (1, [(0, 0), (1, 0)], [(0, 0, vec![]), (1, 0, vec![0])]),
+        (0, [(0, 0), (1, 1)], [(0, 0, vec![0]), (1, 0, vec![])]),
+    ] {
+        cluster.send(client, 11, &fetch(&positions).with_max_wait_ms(5000));
+        cluster.wait(300);
+        assert!(cluster.frame(client).is_none());
+        cluster.write(index, &small());
+        assert_eq!(fetched(&cluster.receive::<FetchRequest>(client, 11).unwrap()), expected);
+    }
+}
+
+#[test]
+fn a_gateway_looks_up_offsets_and_deletes_records_at_the_leaders() {
+    let mut cluster = spread(Cluster::new(2).upgraded());
+    (0..3).for_each(|_| _ = cluster.write(1, &small()));
+    let client = cluster.connect(0);
+    let latest = of(|it: &mut ListOffsetsRequest| {
+        let asked = add(&mut it.topics);
+        asked.name = topic();
+        for index in [0, 1] {
+            let asked = add(&mut asked.partitions);
+            (asked.partition_index, asked.timestamp) = (index, -1);
+        }
+    });
+    let found = cluster.call(client, 3, &latest).topics.remove(0).partitions;
+    assert_eq!(Vec::from_iter(found.iter().map(|it| (it.error_code, it.offset))), [(0, 0), (0, 3)]);
+
+    let deletion = of(|it: &mut DeleteRecordsRequest| {
+        let asked = add(&mut it.topics);
+        asked.name = topic();
+        let asked = add(&mut asked.partitions);
+        (asked.partition_index, asked.offset) = (1, 2);
+    });
+    cluster.send(client, 1, &deletion);
+    cluster.wait(500);
+    let (token, admin) = cluster.asked.pop_front().unwrap();
+    assert!(matches!(admin.bare(), Admin::DeleteRecords { partition: id, .. } if *id == partition(1)));
+    cluster.brokers[1].api.handle_admin_reply(token, Ok(Done::at(cluster.image.index)));
+    cluster.wait(5000);
+    let done =
+        cluster.receive::<DeleteRecordsRequest>(client, 1).unwrap().topics.remove(0).partitions.remove(0);
+    assert_eq!((done.error_code, done.low_watermark), (0, 2));
+}
