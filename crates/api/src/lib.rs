@@ -32,6 +32,7 @@ mod gateway;
 mod groups;
 mod handler;
 mod inquiries;
+mod late_rules;
 mod lists;
 mod operator;
 mod quotas;
@@ -269,6 +270,7 @@ impl Api {
         let notes = request.awaits_read_index().then(|| self.connections.notes(connection)).flatten();
         let read_index = notes.and_then(|it| it.read_index_wait.leave(replicas));
         let Some(to) = self.connections.admit(connection, &request, read_index) else { return };
+        self.gateway.recognise(connection, &mut self.connections);
         if request.handler.has_unsafe_signature()
             && self.connections.profile(connection).may_rewind_sequences()
         {
@@ -637,6 +639,7 @@ impl Api {
                 }
                 Notice::AtBarrier(id) => {
                     self.fetches.wake_at_barrier(id);
+                    self.shares.tellings.wake();
                     self.shares.dispatcher.wake(id);
                 }
                 Notice::Elected(id) => {
@@ -693,7 +696,7 @@ impl Api {
             Owner::Nobody | Owner::Markers => {}
             Owner::Produce => unreachable!("a produced batch asks for no confirmation"),
             Owner::LogEnds => self.tell_confirmed_end(now, waiter, is_ok, replicas),
-            Owner::DeadLetters => self.shares.dispatcher.handle_written(now, replicas, waiter, is_ok),
+            Owner::DeadLetters => self.handle_letters_written(now, replicas, waiter, is_ok),
             Owner::GroupCoordinator => {
                 self.groups.coordinator.handle_replicated(now, replicas, waiter, is_ok)
             }

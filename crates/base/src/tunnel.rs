@@ -2,7 +2,7 @@
 //!
 //! Any message may be lost, repeated or late. A leader begins the requests of a tunnel in the order of their numbers, and each once.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -13,6 +13,8 @@ use crate::PartitionId;
 pub enum TunnelMessage {
     ToLeader(ToTunnel),
     ToGateway(FromTunnel),
+    /// Of no tunnel: the receiver was shown as its gateway to the client at this address, whose id has this checksum.
+    Shown(IpAddr, u32),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -9,7 +9,7 @@ from threading import Event
 
 from shoal_rig.shell import until
 from support.paths import NODE, PROGRAMS
-from support.placement import lay_out, lead
+from support.placement import lay_out, lead, shown_leader
 from support.proxy import DOOR, LOSE_ANSWER, LOSE_REQUEST, Proxy, once, spawn
 from support.requests import PRODUCE
 from support.rig import case, host
@@ -36,8 +36,11 @@ def single(word):
 
 
 def histories(cluster, library):
-    """For each history: its title, and how many confirmed records are lost, and stored twice. Each strikes at broker 1."""
+    """For each history: its title, and how many confirmed records are lost, and stored twice. Each strikes at broker 1,
+    which leads partition 0, and is the client's gateway if it has one."""
     proxy = Proxy(cluster)
+    lay_out(cluster, "sample", *(spread := [[1, 2, 3], [2, 3, 1], [3, 1, 2]]))
+    names = (it for it in map("t{}".format, range(999)) if shown_leader(2, "sample", it, DOOR) == 1)
 
     def move(topic):
         lead(cluster, [2, 1, 3], topic)
@@ -71,8 +74,8 @@ def histories(cluster, library):
         "two sends, a lost answer, the second hangs": (idempotent, single, two, move_and_delay_the_next),
         "a leader crashes": ({}, placed, [placed("late")], crash),
     }
-    for number, (title, (settings, early, sends, fault)) in enumerate(table.items()):
-        lay_out(cluster, topic := f"t{number}", [1, 2, 3], [2, 3, 1], [3, 1, 2])
+    for title, (settings, early, sends, fault) in table.items():
+        lay_out(cluster, topic := next(names), *spread)
         send, struck = producer(name=topic, library=library, **settings), Event()
         assert (said := send(early("early"))) == ["ok"], f"{title}: {said}"
         if fault:
@@ -91,7 +94,7 @@ def harm(outcomes):
     return "; ".join(f"{title}: {lost} lost, {twice} twice" for title, lost, twice in outcomes if lost or twice)
 
 
-@case(fails=r"a leader moves: 1 lost.*in a transaction: 1 lost.*two sends.* [1-9] twice")
+@case(fails=r"^([^;]*: 0 lost, \d+ twice(; )?)+$")
 def stock_kafkajs_in_exact_histories(cluster):
     """P2, P12. KafkaJS with its own retries."""
     return harm(histories(cluster, "stock"))

@@ -82,7 +82,7 @@ def reset_sender():
     sh(f"ss -K dst {host(1)} dport = 9092 > /dev/null; nft flush ruleset")
 
 
-@case(fails=r"confirmed records [1-9]\d* are lost", flaky=True)
+@case
 def keyless_kafkajs_stores_twice(cluster):
     """P12. Sends of 20 records without keys go to nine partitions, and one broker's connections are reset. The control has keys."""
     return judge_keyless(cluster, reset_sender)
@@ -179,7 +179,7 @@ def judge_redealt(cluster, keyed, dropped):
     return (lost or twice) and verdict
 
 
-@case(fails=r"confirmed records [1-9]\d* are lost")
+@case(ci=True)
 def keyless_kafkajs_loses_records(cluster):
     """P1. Sends without keys go to nine partitions. Requests to one broker are lost for 0.3 s, and its connections reset."""
     return judge_redealt(cluster, 0, f"ip daddr {host(1)} tcp dport 9092")

@@ -18,6 +18,7 @@ use crate::alarms::Alarms;
 use crate::client_presence::Probe;
 use crate::connections::{Connections, Reason, Responder};
 use crate::failure::Failure;
+use crate::late_rules::LateRule;
 use crate::security::{AuditProgress, Rights, audit};
 use crate::{ConnectionId, Output, topics};
 
@@ -104,8 +105,9 @@ impl ForwardedRequest {
         };
         if self.is_unrepeatable && self.outcomes.iter().any(may_be_done) {
             let why = "This part may be older than a change that it would undo, so it did nothing; send it again alone.";
-            for &(token, _) in &self.fenced {
-                self.outcomes[place(token)] = Err(Failure::new(ErrorCode::PolicyViolation, why));
+            let refusals = self.outcomes.iter_mut().filter_map(|it| it.as_mut().err());
+            for refusal in refusals.filter(|it| it.code == ErrorCode::NotController) {
+                *refusal = Failure::new(ErrorCode::PolicyViolation, why);
             }
         }
     }
@@ -162,6 +164,7 @@ impl ForwardedRequests {
         mut steps: Vec<Result<Admin, Failure>>,
         response: impl FnOnce(&Image, Outcomes) -> R + Send + 'static,
     ) {
+        assert_eq!(to.late_rule, LateRule::Controller, "{:?} changes the cluster", to.header.key);
         refuse_repeats(&mut steps);
         let author = Author(self.salt ^ to.connection.0);
         let fencing_token = to.read_index.map(|issued| FencingToken {
@@ -506,6 +509,8 @@ fn is_unrepeatable(step: &Admin) -> bool {
     matches!(
         step.bare(),
         Admin::CreateTopic { .. }
+            | Admin::AddPartitions { .. }
+            | Admin::Reassign { replicas: None, .. }
             | Admin::DeleteTopic(_)
             | Admin::DeleteAcls(_)
             | Admin::SetCredential { credential: None, .. }

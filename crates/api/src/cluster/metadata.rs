@@ -15,11 +15,11 @@ use smallvec::SmallVec;
 use uuid::Uuid;
 
 use super::{MissingTopics, serves};
+use crate::Api;
 use crate::connections::Reason;
 use crate::data::SplitSends;
 use crate::handler::{Call, Handler};
 use crate::topics::{self, TopicKey};
-use crate::{Api, gateway};
 
 /// In place of the operations that the client is authorised for.
 const NOT_TOLD: i32 = i32::MIN;
@@ -60,7 +60,7 @@ impl Handler for MetadataRequest {
         let found = || asked.iter().flatten().filter_map(|key| key.find(image).ok());
         let stops_a_retry = api.split_sends.stops(now.at, &to, found(), replicas, &mut api.connections);
         let shown = found().chain(image.listed_topics().take_while(|_| asked.is_none()));
-        let gateway = gateway::choose(&to, shown, replicas, &mut api.connections);
+        let gateway = api.gateway.choose(&to, shown, replicas, &mut api.connections);
         let mut write_topic = |writer: &mut Writer, topic: &Topic| {
             match gateway {
                 None => writer.share(&cache.topic(header, replicas, topic)),

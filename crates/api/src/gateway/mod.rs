@@ -16,22 +16,27 @@ mod job;
 mod tunnels;
 
 use std::collections::VecDeque;
+use std::net::IpAddr;
 
-use shoal_base::{BrokerId, Moment, Now, TransactionMessage, TunnelMessage, Version, earliest, mark};
+use shoal_base::{BrokerId, Moment, Now, Recent, TransactionMessage, TunnelMessage, Version, earliest, mark};
 use shoal_partitions::{ConnectionId, ReplicaHandle};
 
 use self::callers::Callers;
-pub(crate) use self::choice::choose;
 pub(crate) use self::job::Job;
 use self::tunnels::Tunnels;
 use crate::Api;
+use crate::connections::Connections;
 
 pub(crate) const SINCE: Version = Version::V13;
+/// One that is forgotten is refused, asks for metadata, and is noted again.
+const MOST_SHOWN: usize = 1 << 14;
 
 pub(crate) struct Gateway {
     callers: Callers,
     tunnels: Tunnels,
     post: Post,
+    /// The clients that were shown this broker. They are served even if they have only been taken for KafkaJS, and write otherwise.
+    shown: Option<Recent<(IpAddr, u32), (), MOST_SHOWN>>,
     /// The time of the last poll, if that left work for the next.
     behind_since: Option<Moment>,
 }
@@ -55,12 +60,23 @@ impl Gateway {
             callers: Callers::new(seed),
             tunnels: Tunnels::new(seed),
             post: Post::new(),
+            shown: None,
             behind_since: None,
         }
     }
 
     pub fn handle_image(&mut self, now: Moment) {
         self.callers.review_by(now);
+    }
+
+    /// To be called for each request.
+    pub fn recognise(&self, connection: ConnectionId, connections: &mut Connections) {
+        if let Some(shown) = &self.shown
+            && connections.profile(connection).may_have_been_shown_a_gateway()
+            && choice::name_of(connection, connections).is_some_and(|it| shown.get(&it).is_some())
+        {
+            connections.note_shown_a_gateway(connection);
+        }
     }
 
     /// The connection has ended.
@@ -101,6 +117,9 @@ impl Api {
     fn deliver(&mut self, now: Now, from: FarEnd, said: TunnelMessage, replicas: &mut ReplicaHandle) {
         match said {
             TunnelMessage::ToLeader(said) => self.hear_from_gateway(now, from, said, replicas),
+            TunnelMessage::Shown(host, id) => {
+                self.gateway.shown.get_or_insert_default().insert((host, id), ())
+            }
             TunnelMessage::ToGateway(said) => self.hear_from_leader(now, from, said, replicas),
         }
     }

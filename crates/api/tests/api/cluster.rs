@@ -8,7 +8,7 @@ use bytes::{Bytes, BytesMut};
 use shoal_api::{Api, ConnectionId, Origin, Output, PasswordCheck, Policy, Request};
 use shoal_base::{BrokerId, Date, Frame, Incarnation, Now, PartitionId, TopicId};
 use shoal_disk::MemoryDisk;
-use shoal_kafka_codec::messages::{ApiKey, RequestHeader, ResponseHeader};
+use shoal_kafka_codec::messages::{ApiKey, ApiVersionsRequest, RequestHeader, ResponseHeader};
 use shoal_kafka_codec::{Decodable, Encodable};
 use shoal_metadata::{Admin, Delta, Endpoint, Image, Issued, Partition, Record, Registration, TopicConfig};
 use shoal_partitions::Partitions;
@@ -37,6 +37,7 @@ pub struct Cluster {
     pub gone: Vec<ConnectionId>,
     /// How many have been sent as probes.
     pub first_bytes: usize,
+    pub whole_probes: usize,
     in_flight: VecDeque<(LinkId, usize, Bytes)>,
     links: Vec<[usize; 2]>,
     replies: BTreeMap<ConnectionId, VecDeque<Frame>>,
@@ -143,6 +144,7 @@ impl Cluster {
             presences: Vec::new(),
             inquiries: Vec::new(),
             first_bytes: 0,
+            whole_probes: 0,
             in_flight,
             links,
             replies,
@@ -279,7 +281,8 @@ impl Cluster {
                 Output::Release(_) | Output::ToBorrower(_) => unreachable!("no request has a seat"),
                 Output::Close(connection) | Output::Dismiss(connection) => self.closed.push(connection),
                 Output::Probe(connection, frame) => {
-                    self.first_bytes += usize::from(frame.is_some());
+                    self.first_bytes += usize::from(frame.as_ref().is_some_and(Frame::is_empty));
+                    self.whole_probes += usize::from(frame.as_ref().is_some_and(|it| !it.is_empty()));
                     if frame.is_none() || !self.gone.contains(&connection) {
                         self.brokers[me].api.handle_acknowledged(connection);
                     }
@@ -424,7 +427,18 @@ impl Cluster {
         version: i16,
         request: &R,
     ) -> R::Response {
-        let client = self.connect(broker);
+        let is_step =
+            [ApiKey::AddPartitionsToTxn, ApiKey::AddOffsetsToTxn, ApiKey::TxnOffsetCommit, ApiKey::EndTxn]
+                .iter()
+                .any(|&key| key as i16 == R::KEY);
+        let client = if is_step { self.greet(broker) } else { self.connect(broker) };
         self.call(client, version, request)
+    }
+
+    /// A new connection that has asked for the versions. Without that, a request about a transaction may have to come twice.
+    pub fn greet(&mut self, broker: usize) -> Client {
+        let client = self.connect(broker);
+        self.call(client, 0, &ApiVersionsRequest::default());
+        client
     }
 }

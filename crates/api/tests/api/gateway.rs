@@ -1,13 +1,13 @@
 //! KafkaJS is shown one broker that leads everything, and that passes its requests on.
 
-use shoal_api::Origin;
+use shoal_api::{Origin, Request};
 use shoal_base::{NewBatch, Sequence};
 use shoal_kafka_codec::ErrorCode;
 use shoal_kafka_codec::messages::*;
 use shoal_metadata::{Admin, Done, Operation, Record, ResourceKind};
 use shoal_records::Codec;
 
-use crate::cluster::{Client, Cluster, TOPIC, partition};
+use crate::cluster::{Client, Cluster, TOPIC, frame_from, partition};
 use crate::locked::{allowing, origin};
 use crate::produce::outcomes;
 use crate::requests::{batch, fetch, fetched, produce, small, topic};
@@ -87,9 +87,10 @@ fn a_gateway_has_each_batch_stored_by_its_leader_and_in_order() {
 fn a_client_that_is_taken_for_kafkajs_is_served_in_its_own_versions() {
     let mut cluster = spread(Cluster::new(2).upgraded());
     let client = cluster.connect(0);
-    leaders(&mut cluster, client, 6);
-    assert_eq!(outcomes(&cluster.call(client, 3, &produce(&[(1, &small())]))), [(0, 0)]);
-    assert_eq!(fetched(&cluster.call(client, 4, &fetch(&[(1, 0)]))), [(1, 0, vec![0])]);
+    let gateway = leaders(&mut cluster, client, 6)[0];
+    let (client, index) = (cluster.connect(gateway as usize), 1 - gateway);
+    assert_eq!(outcomes(&cluster.call(client, 3, &produce(&[(index, &small())]))), [(0, 0)]);
+    assert_eq!(fetched(&cluster.call(client, 4, &fetch(&[(index, 0)]))), [(index, 0, vec![0])]);
 }
 
 #[test]
@@ -184,6 +185,7 @@ fn the_leader_judges_by_the_rights_of_the_gateways_client() {
 #[test]
 fn a_fetch_at_a_gateway_waits_for_the_first_record_at_any_leader() {
     let mut cluster = spread(Cluster::new(2).upgraded());
+    cluster.wait(5000); // Polls are short after a move.
     let client = cluster.connect(0);
     for (index, positions, expected) in [
         (1, [(0, 0), (1, 0)], [(0, 0, vec![]), (1, 0, vec![0])]),
@@ -228,4 +230,16 @@ fn a_gateway_looks_up_offsets_and_deletes_records_at_the_leaders() {
     let done =
         cluster.receive::<DeleteRecordsRequest>(client, 1).unwrap().topics.remove(0).partitions.remove(0);
     assert_eq!((done.error_code, done.low_watermark), (0, 2));
+}
+
+#[test]
+fn kafkajs_is_probed_with_a_whole_frame_and_other_clients_with_a_byte() {
+    for (client_id, bytes) in [("kafkajs", 0), ("other", 1)] {
+        let mut cluster = Cluster::new(1);
+        let client = cluster.connect(0);
+        let deletion = of(|it: &mut DeleteTopicsRequest| it.topic_names.push(topic()));
+        cluster.wait(2000);
+        cluster.submit(client, Request::parse(frame_from(client_id, &deletion, 1)).unwrap());
+        assert_eq!((cluster.first_bytes, cluster.whole_probes), (bytes, 1 - bytes), "{client_id}");
+    }
 }

@@ -9,10 +9,11 @@ use shoal_kafka_codec::{ErrorCode, StrBytes};
 use shoal_metadata::{Image, Operation};
 use shoal_partitions::{ReplicaHandle, SequenceHint};
 use shoal_records::Validated;
+use smallvec::SmallVec;
 
 use super::{Entry, Produce, Stage};
 use crate::Api;
-use crate::connections::Responder;
+use crate::connections::{ClientProfile, Responder};
 use crate::gateway::Job;
 use crate::handler::{Call, Handler};
 use crate::topics::TopicKey;
@@ -37,21 +38,24 @@ impl Produce {
 
     /// `None` if a batch is damaged, or its topic is unknown.
     pub fn of_tunnel(write: TunnelWrite, image: &Image) -> Option<Self> {
+        let timeout = Duration::from_millis(write.timeout_ms.into());
+        let entries: SmallVec<[Entry; 1]> =
+            write.batches.into_iter().map(|it| Entry::of_tunnel(it, image)).collect::<Option<_>>()?;
+        let rewinds = |it: &Validated| {
+            ClientProfile::has_rewinding_signature(write.version, timeout, it.batch.header())
+        };
         Some(Self {
+            has_rewinding_signature: entries.iter().filter_map(Entry::checked).any(rewinds),
             transactional_id: write.transactional_id.map(Into::into),
             acks: -1,
-            timeout: Duration::from_millis(write.timeout_ms.into()),
+            timeout,
             has_bytes_of_kafkajs: false,
             has_unsafe_signature: false,
             may_be_split: false,
-            bytes: write.batches.iter().map(|it| it.bytes.len()).sum(),
+            bytes: entries.iter().map(|it| it.bytes as usize).sum(),
             quota: None,
             throttled_until: Moment::START,
-            entries: write
-                .batches
-                .into_iter()
-                .map(|it| Entry::of_tunnel(it, image))
-                .collect::<Option<_>>()?,
+            entries,
         })
     }
 }
