@@ -37,7 +37,7 @@ The check tried each in a proxy, but for the last.
 
 | Design | Outcome |
 |---|---|
-| One broker leads everything, and forwards | No send is split, so nothing was lost in eight histories, and 0 of 42,800 records in the restarts. 80 were stored twice. But KafkaJS's consumers get the same metadata, so Fetch, ListOffsets and DeleteRecords must be forwarded too, with rights, quotas and bounds on memory. This is the one to build if an unchanged KafkaJS must be safer than on Kafka. |
+| One broker leads everything, and forwards | No send is split, so nothing was lost in eight histories, and 0 of 42,800 records in the restarts. 80 were stored twice. But KafkaJS's consumers get the same metadata, so Fetch, ListOffsets and DeleteRecords must be forwarded too, with rights, quotas and bounds on memory. [It has since been built](gateway.md). |
 | Every answer shows new brokers, so that a retry skips none | It still lost records after a time-out, and repeated some in all eight histories. |
 | A used sequence never takes other records | Producers were stuck in two histories, and one still stored a record twice. |
 | A used sequence gets a final error at once | Producers that stored twice fell from 9 to 4 of 12. It only narrows the fault. |

@@ -1,5 +1,7 @@
 # A split send of KafkaJS fails rather than being retried
 
+From cluster version 13 [a gateway](gateway.md) replaces this.
+
 ## The problem
 
 A retry of KafkaJS 2.2.4's `send()` leaves out every broker that has answered (`producer/sendMessages.js`). If the refused partition has moved to such a broker, or the partitioner now gives it a record without a key,

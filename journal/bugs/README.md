@@ -3,7 +3,7 @@
 Each has a file that tells how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. A bug's kind is (A) lost data, (B) a wrong answer,
 (C) a crash or hang, (D) a security hole, or (E) another broken promise. What is left of each is under [Known issues](../../docs/known-issues.md).
 
-## Fixed (795)
+## Fixed (800)
 
 - **Lost data:** [a-seed-outvotes-a-survivor](a-seed-outvotes-a-survivor.md), [abandoned-request](abandoned-request.md),
   [apply-deletes-records-that-the-file-keeps](apply-deletes-records-that-the-file-keeps.md),
@@ -56,9 +56,10 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [given-up-deletion-beside-a-held-creation](given-up-deletion-beside-a-held-creation.md), [given-up-group-deletion](given-up-group-deletion.md),
   [given-up-reset-of-a-share-group-undoes-a-later-one](given-up-reset-of-a-share-group-undoes-a-later-one.md),
   [group-that-moves-without-a-mirror-loses-its-place](group-that-moves-without-a-mirror-loses-its-place.md), [healthy-from-the-past](healthy-from-the-past.md),
+  [kafkajs-loses-records-in-a-rolling-restart](kafkajs-loses-records-in-a-rolling-restart.md), [kafkajs-skips-records](kafkajs-skips-records.md),
   [kafkajs-with-new-connections-loses-records](kafkajs-with-new-connections-loses-records.md),
-  [keep-deletes-the-newer-of-two-backups](keep-deletes-the-newer-of-two-backups.md), [killed-in-recovery](killed-in-recovery.md),
-  [lagging-follower-of-kafka-hides-confirmed-output](lagging-follower-of-kafka-hides-confirmed-output.md),
+  [keep-deletes-the-newer-of-two-backups](keep-deletes-the-newer-of-two-backups.md), [keyless-kafkajs-loses-records](keyless-kafkajs-loses-records.md),
+  [killed-in-recovery](killed-in-recovery.md), [lagging-follower-of-kafka-hides-confirmed-output](lagging-follower-of-kafka-hides-confirmed-output.md),
   [last-count-of-frames-is-lost](last-count-of-frames-is-lost.md), [last-decision-goes-unseen](last-decision-goes-unseen.md),
   [last-releases-tool-promotes-past-the-safe-commit](last-releases-tool-promotes-past-the-safe-commit.md),
   [last-second-cut-without-alarm](last-second-cut-without-alarm.md), [last-write-damaged](last-write-damaged.md),
@@ -148,8 +149,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [undated-beside-old](undated-beside-old.md), [unlisted-topic-passes-for-deleted](unlisted-topic-passes-for-deleted.md),
   [uploaded-records-are-given-up](uploaded-records-are-given-up.md),
   [user-who-may-not-read-a-queue-has-its-records-given-up](user-who-may-not-read-a-queue-has-its-records-given-up.md),
-  [waiting-dead-letters-are-dropped](waiting-dead-letters-are-dropped.md), [yield-to-a-blank-copy](yield-to-a-blank-copy.md),
-  [zero-hours-empty-topics-amid-an-upgrade](zero-hours-empty-topics-amid-an-upgrade.md),
+  [waiting-dead-letters-are-dropped](waiting-dead-letters-are-dropped.md), [wide-split-sends-still-lose-records](wide-split-sends-still-lose-records.md),
+  [yield-to-a-blank-copy](yield-to-a-blank-copy.md), [zero-hours-empty-topics-amid-an-upgrade](zero-hours-empty-topics-amid-an-upgrade.md),
   [zero-hours-of-retention-are-set-without-a-question](zero-hours-of-retention-are-set-without-a-question.md), [zeroed-journal](zeroed-journal.md).
 - **Wrong answers:** [abort-of-a-committed-transaction-succeeds](abort-of-a-committed-transaction-succeeds.md),
   [aborted-offsets-count-over-an-open-socket](aborted-offsets-count-over-an-open-socket.md),
@@ -359,6 +360,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [stop-during-change-of-voters](stop-during-change-of-voters.md), [sync-while-loading](sync-while-loading.md),
   [thread-limit-ends-the-broker](thread-limit-ends-the-broker.md), [tiering-begins-while-the-store-is-away](tiering-begins-while-the-store-is-away.md),
   [two-cut-off-brokers-keep-their-producers](two-cut-off-brokers-keep-their-producers.md),
+  [uncommitted-kafkajs-keeps-a-dead-follower](uncommitted-kafkajs-keeps-a-dead-follower.md),
   [unfitting-patches-raise-no-alarm](unfitting-patches-raise-no-alarm.md), [unheard-partition-stays-taken](unheard-partition-stays-taken.md),
   [unreadable-checkpoint-copy](unreadable-checkpoint-copy.md), [unreadable-unused-block](unreadable-unused-block.md),
   [unvouched-leader-stays](unvouched-leader-stays.md), [upgrade-locks-groups-out](upgrade-locks-groups-out.md),
@@ -505,9 +507,9 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
 - **Crashes and hangs:** [client-of-a-whole-minority-stays](client-of-a-whole-minority-stays.md),
   [full-cluster-cannot-end-a-transaction](full-cluster-cannot-end-a-transaction.md), [full-cluster-stays-full](full-cluster-stays-full.md),
   [full-restart-hides-the-tail](full-restart-hides-the-tail.md), [leader-dies-just-after-a-blackout](leader-dies-just-after-a-blackout.md),
-  [lost-record-strands-new-copies](lost-record-strands-new-copies.md), [producer-ids-run-out](producer-ids-run-out.md),
-  [rebalance-stands-five-minutes](rebalance-stands-five-minutes.md), [start-is-refused-for-good](start-is-refused-for-good.md),
-  [uncommitted-kafkajs-keeps-a-dead-follower](uncommitted-kafkajs-keeps-a-dead-follower.md).
+  [lost-record-strands-new-copies](lost-record-strands-new-copies.md), [probe-ends-consumers-of-kafkajs](probe-ends-consumers-of-kafkajs.md),
+  [producer-ids-run-out](producer-ids-run-out.md), [rebalance-stands-five-minutes](rebalance-stands-five-minutes.md),
+  [start-is-refused-for-good](start-is-refused-for-good.md).
 - **Security holes:** [bounds-can-be-passed](bounds-can-be-passed.md), [forged-producers](forged-producers.md), [guessing-not-slowed](guessing-not-slowed.md),
   [many-users-stop-writes](many-users-stop-writes.md), [nobody-locks-out](nobody-locks-out.md), [old-password-after-a-crash](old-password-after-a-crash.md),
   [peer-flood-replaces-controller](peer-flood-replaces-controller.md), [shared-limits-used-up](shared-limits-used-up.md),
@@ -553,6 +555,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [rehearsed-topic-passes-for-whole](rehearsed-topic-passes-for-whole.md),
   [restart-ages-records-after-an-unsteady-clock](restart-ages-records-after-an-unsteady-clock.md),
   [reverted-machine-stays-trusted](reverted-machine-stays-trusted.md), [rollback-unseen](rollback-unseen.md),
+  [send-to-two-topics-straddles-two-gateways](send-to-two-topics-straddles-two-gateways.md),
   [stock-client-repeats-a-deletion-unnoticed](stock-client-repeats-a-deletion-unnoticed.md),
   [store-on-record-is-removed-all-the-same](store-on-record-is-removed-all-the-same.md), [unseen-damage-is-a-second-disk](unseen-damage-is-a-second-disk.md),
   [voters-go-back-beside-one-dead-machine](voters-go-back-beside-one-dead-machine.md).
@@ -589,8 +592,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [kafkajs-with-repeated-records-stands-still](kafkajs-with-repeated-records-stands-still.md), [leader-must-compact-first](leader-must-compact-first.md),
   [many-producers-stop-a-standbys-cuts](many-producers-stop-a-standbys-cuts.md), [many-topics-put-off-the-first-cut](many-topics-put-off-the-first-cut.md),
   [moved-coordinator-strands-librdkafka](moved-coordinator-strands-librdkafka.md), [no-controller-unexplained](no-controller-unexplained.md),
-  [probe-ends-consumers-of-kafkajs](probe-ends-consumers-of-kafkajs.md), [restarted-broker-is-never-linked](restarted-broker-is-never-linked.md),
-  [resting-follower-keeps-writes-waiting](resting-follower-keeps-writes-waiting.md),
+  [restarted-broker-is-never-linked](restarted-broker-is-never-linked.md), [resting-follower-keeps-writes-waiting](resting-follower-keeps-writes-waiting.md),
   [restore-cannot-go-on-beside-a-topic-that-it-let-be-made](restore-cannot-go-on-beside-a-topic-that-it-let-be-made.md),
   [restore-ends-a-quiet-idempotent-producer](restore-ends-a-quiet-idempotent-producer.md),
   [restore-of-a-tiered-topic-fills-the-disks](restore-of-a-tiered-topic-fills-the-disks.md),
@@ -645,10 +647,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [uncommitted-batch-stays-in-a-shared-file](uncommitted-batch-stays-in-a-shared-file.md),
   [uploading-deciders-pass-their-budget](uploading-deciders-pass-their-budget.md).
 
-## Faults of client libraries (11)
+## Faults of client libraries (7)
 
-- **Lost data:** [kafkajs-loses-records-in-a-rolling-restart](kafkajs-loses-records-in-a-rolling-restart.md), [kafkajs-skips-records](kafkajs-skips-records.md),
-  [keyless-kafkajs-loses-records](keyless-kafkajs-loses-records.md), [wide-split-sends-still-lose-records](wide-split-sends-still-lose-records.md).
 - **Wrong answers:** [concurrent-kafkajs-stores-twice](concurrent-kafkajs-stores-twice.md),
   [half-keyed-kafkajs-stores-twice](half-keyed-kafkajs-stores-twice.md), [kafka-go-reads-markers-as-records](kafka-go-reads-markers-as-records.md),
   [librdkafka-rereads](librdkafka-rereads.md), [lost-refusal-lets-kafkajs-store-twice](lost-refusal-lets-kafkajs-store-twice.md).

@@ -17,4 +17,4 @@ A broker that stored nothing of the first attempt, or gets only one partition, c
 
 **The cost.** The send fails although its records are stored. If a send has failed with a part stored, and the next is the first on a new connection, that one fails too, even with keys.
 
-A later check saw the case of this name fail once in nine runs, with 13 records lost and 13 stored twice. That is probably [keyless-kafkajs-loses-records](keyless-kafkajs-loses-records.md), which is open.
+A later check saw the case of this name fail once in nine runs, with 13 records lost and 13 stored twice. That is probably [keyless-kafkajs-loses-records](keyless-kafkajs-loses-records.md).

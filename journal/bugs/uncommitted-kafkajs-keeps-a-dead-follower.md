@@ -1,14 +1,6 @@
 # uncommitted-kafkajs-keeps-a-dead-follower
 
-**Status:** partly fixed. **Kind:** C.
-
-**Feature:** consuming. **Title:** KafkaJS with three unusual settings stays with a dead follower.
-
-**What is left:** KafkaJS with `rackId`, `readUncommitted` and its own `maxBytes` stands still for up to five minutes when its follower goes down or comes back.
-
-**Met:** in one fault.
-
-**Test:** `tuned-kafkajs-keeps-a-dead-follower`.
+**Status:** fixed. **Kind:** C.
 
 **Found by:** reading the fix of [its sibling](killed-follower-strands-kafkajs.md).
 
@@ -16,4 +8,8 @@
 
 **The cause.** With `readUncommitted` its fetch looks like that of any small client which never asks for versions.
 
-**The fix.** Its default of 10 MiB for a response tells it apart too. The case `uncommitted-kafkajs-keeps-a-dead-follower` failed before. To keep every such client at the leader would end follower reads for them all.
+**The fix.** KafkaJS is known by its versions alone. At first its default of 10 MiB for a response told it apart, and a consumer that set `maxBytes` too still stood still.
+
+**The tests.** The case of this name and `tuned-kafkajs-keeps-a-dead-follower`, which both failed before.
+
+**The cost.** Any client that never asks for versions, and fetches in version 11 with no session and no leader epoch, is kept at the leader.

@@ -1,4 +1,4 @@
-//! Tells the operator of producers that look like KafkaJS, whose retry can lose records on any broker.
+//! Tells the operator of producers that look like KafkaJS, whose retry can store records twice on any broker.
 
 use std::collections::BTreeSet;
 
@@ -16,9 +16,8 @@ impl KafkajsWarnings {
         if self.named.len() < MOST_NAMED && !self.named.contains(client_id) {
             self.named.insert(client_id.into());
             tracing::warn!(
-                "client id {:?} writes as KafkaJS does, whose retries can lose or repeat confirmed records, also on Kafka. \
-                 Use @confluentinc/kafka-javascript with idempotence, or set retry: {{ retries: 0 }} without idempotence \
-                 and repeat failed calls; see docs/guides/clients.md",
+                "client id {:?} writes as KafkaJS does, whose retries can repeat confirmed records, and below cluster version 13 \
+                 lose them. To be safe use @confluentinc/kafka-javascript with idempotence; see docs/guides/clients.md",
                 String::from_utf8_lossy(client_id)
             );
         }

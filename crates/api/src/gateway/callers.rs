@@ -429,18 +429,21 @@ impl Api {
             return callers.forget(connection, post);
         }
         caller.hurry(cx, is_review);
-        caller.send(cx);
-        let (profile, had_jobs) = (self.connections.profile(connection), caller.jobs.len());
+        let profile = self.connections.profile(connection);
         let hides_errors =
             caller.jobs.front().is_some_and(|it| profile.takes_partial_fetches(it.to.header.version));
-        while let Some(job) = caller.take_finished(cx, is_review, hides_errors) {
-            if matches!(job.kind, Kind::Fetch { .. }) {
-                self.fetches.note_answer(now.at, connection);
-            }
-            job.respond(now.at, &mut self.connections);
-        }
-        if had_jobs > MOST_ACTIVE_JOBS && caller.jobs.len() < had_jobs {
+        loop {
             caller.send(cx);
+            let had_jobs = caller.jobs.len();
+            while let Some(job) = caller.take_finished(cx, is_review, hides_errors) {
+                if matches!(job.kind, Kind::Fetch { .. }) {
+                    self.fetches.note_answer(now.at, connection);
+                }
+                job.respond(now.at, &mut self.connections);
+            }
+            if had_jobs <= MOST_ACTIVE_JOBS || had_jobs == caller.jobs.len() {
+                break;
+            }
         }
         if caller.jobs.is_empty() {
             callers.busy.remove(&connection);

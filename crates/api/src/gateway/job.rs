@@ -26,14 +26,16 @@ use shoal_metadata::{Image, Operation};
 use crate::connections::{Connections, Responder};
 use crate::data::{CLOSING_EPOCH, ProduceQuota};
 
-/// For so long a part may wait for a leader, or be tried again. That outlasts a failover, and is well within KafkaJS's time-out.
-const PATIENCE: Duration = Duration::from_secs(10);
+/// For so long a part may wait for a leader, or be tried again. That outlasts most failovers.
+const PATIENCE: Duration = Duration::from_secs(3);
 /// The same where the leader refuses it for another reason than that it has moved. All sends of an idempotent KafkaJS wait meanwhile.
 const RETRIES_FOR: Duration = Duration::from_secs(2);
 /// The same for a part of a fetch, since the records of the other parts wait for it.
 const PATIENCE_OF_A_FETCH: Duration = Duration::from_secs(1);
 /// For a leader's answer, beyond a fetch's own wait. Leaders answer sooner, so by then a message has been lost.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(20);
+/// The same for a write, which is promised an answer within 5 s.
+const WRITE_ANSWER_TIMEOUT: Duration = Duration::from_millis(4500);
 const LONGEST_POLL: Duration = Duration::from_secs(30);
 /// The correlation id, which is all that the header of a response has in these versions.
 const RESPONSE_HEADER_BYTES: usize = 4;
@@ -201,7 +203,12 @@ impl Job {
         let throttled_until = quota.as_ref().map_or(now, |it| it.charge(now, connections, charged));
         let kind = Kind::Write { transactional_id, timeout, quota: quota.zip(charged) };
         let patient_until = now + timeout.unwrap_or(PATIENCE).clamp(PATIENCE_OF_A_FETCH, PATIENCE);
-        Self { patient_until, throttled_until, ..Self::new(now, to, kind, parts) }
+        Self {
+            patient_until,
+            due: now + WRITE_ANSWER_TIMEOUT,
+            throttled_until,
+            ..Self::new(now, to, kind, parts)
+        }
     }
 
     pub fn of_fetch(now: Moment, to: Responder, mut request: FetchRequest, image: &Image) -> Self {
