@@ -27,7 +27,7 @@ pub(crate) use self::delayed::{Awaited, Delayed, Timer};
 pub(crate) use self::profile::{ClientProfile, FetchHabits, PRODUCE_OF_KAFKAJS};
 use crate::admin::{ReadIndexWait, unconfirmed};
 use crate::client_presence::{ClientPresence, Point, Probe};
-use crate::data::{FetchNotes, Gaps, GivenUp, SplitSender};
+use crate::data::{FetchNotes, Gaps, GivenUp, Rewinds, SplitSender};
 use crate::failure::Failure;
 use crate::lists::Listed;
 use crate::quotas::{Limits, Throttle, Throttles};
@@ -123,6 +123,7 @@ pub(crate) struct Notes {
     pub client_id: crate::request::ClientId,
     pub read_index_wait: ReadIndexWait,
     pub split_sender: SplitSender,
+    pub rewinds: Rewinds,
     pub fetches: FetchNotes,
     /// The group coordinator of which it was last told, if it must hear when that is fenced.
     pub referred_to: Option<BrokerId>,

@@ -58,7 +58,7 @@ pub use transaction_message::{
     TransactionMessage,
 };
 pub use tunnel::{
-    FromTunnel, ToTunnel, TunnelBatch, TunnelClient, TunnelMessage, TunnelRequest, TunnelWrite,
+    FromTunnel, Rewinding, ToTunnel, TunnelBatch, TunnelClient, TunnelMessage, TunnelRequest, TunnelWrite,
 };
 pub use verdict::Verdict;
 pub use version::{Version, Versions};

@@ -100,6 +100,14 @@ pub struct TunnelBatch {
     pub first_record: u32,
     pub plain_bytes: u32,
     pub largest_inflated: u32,
-    /// Present if its client may have wound its sequence back: whether this is the first such request of its connection.
-    pub may_be_wound_back: Option<bool>,
+    pub rewinding: Rewinding,
+}
+
+/// What the gateway knows of a client that may have taken its sequence back. These are the leader's hints of the same names.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Rewinding {
+    None,
+    SequenceReset { is_first: bool },
+    MayOvertake { is_wide: bool },
+    Abandoned,
 }

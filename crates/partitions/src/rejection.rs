@@ -43,7 +43,7 @@ pub fn code_of(refusal: Refusal) -> ErrorCode {
     match refusal {
         Refusal::UnknownPartition => ErrorCode::UnknownTopicOrPartition,
         Refusal::NotLeader => ErrorCode::NotLeaderOrFollower,
-        Refusal::TooFewReplicas => ErrorCode::NotEnoughReplicas,
+        Refusal::TooFewReplicas | Refusal::Overtaking => ErrorCode::NotEnoughReplicas,
         Refusal::TooFewReplicasAfterAppend => ErrorCode::NotEnoughReplicasAfterAppend,
         Refusal::Overdue => ErrorCode::RequestTimedOut,
         Refusal::DiskTrouble | Refusal::StoreTrouble => ErrorCode::KafkaStorageError,

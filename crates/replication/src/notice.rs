@@ -73,6 +73,9 @@ pub enum Refusal {
     StaleProducerEpoch,
     #[error("the producer has a transaction open, and the batch is not transactional")]
     OutsideTransaction,
+    /// See [`SequenceHint::MayOvertake`].
+    #[error("the retry of its producer's last batch may yet come")]
+    Overtaking,
     #[error("the producer's state was evicted, and the batch may have been stored before")]
     EvictedProducer,
     #[error("the log does not end where a mirror's batches begin")]
@@ -97,6 +100,13 @@ pub enum SequenceHint {
         /// It is in its connection's first request, so it may be a retry whose records have been dealt out anew.
         is_first: bool,
     },
+    /// The same producer, whose last batch may be awaiting its retry. This one is not to take that sequence.
+    MayOvertake {
+        /// It would otherwise be a `SequenceReset`.
+        is_wide: bool,
+    },
+    /// The same producer, which was told that the request of its last batch has failed for good.
+    Abandoned,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -167,7 +167,13 @@ impl Produce {
     }
 
     /// KafkaJS takes one partition's refusal for that of all, so none is stored if one has moved.
-    fn review_split(&mut self, connection: ConnectionId, replicas: &ReplicaHandle, api: &mut Api) {
+    fn review_split(
+        &mut self,
+        now: Moment,
+        connection: ConnectionId,
+        replicas: &ReplicaHandle,
+        api: &mut Api,
+    ) {
         let found =
             || self.entries.iter().filter_map(|it| Some((it.topic.find(replicas.image()).ok()?, it.index)));
         let written = Vec::from_iter(found().map(|(topic, _)| topic));
@@ -177,7 +183,16 @@ impl Produce {
         if self.may_be_split && ids.any(|id| replicas.leading(id).is_err()) {
             self.refuse_as_misdirected();
         }
-        self.entries.iter_mut().for_each(|entry| entry.guessed = shown.unwrap_or(SequenceHint::None));
+        // Otherwise its retry would deal the records out anew, after some were stored.
+        let bears_a_retry = self.entries.len() == 1 || self.batches().all(|(.., it)| it.all_keyed);
+        let while_awaited = bears_a_retry.then_some(SequenceHint::MayOvertake { is_wide: shown.is_some() });
+        let rewinds = api.connections.profile(connection).may_rewind_sequences();
+        let notes = api.connections.notes(connection).filter(|_| rewinds);
+        for entry in &mut self.entries {
+            let id = entry.topic.find(replicas.image()).and_then(|it| topics::partition_of(it, entry.index));
+            let hint = || notes.as_ref()?.rewinds.hint(now, id.ok()?, entry.sequence?, while_awaited);
+            entry.guessed = hint().or(shown).unwrap_or(SequenceHint::None);
+        }
     }
 
     fn nudge(&mut self, connection: ConnectionId, image: &Image, api: &mut Api) {
@@ -240,7 +255,7 @@ impl Handler for Produce {
         api.pace.note_request(to.connection);
         self.quota = ProduceQuota::find(&api.connections, to.connection, self.write_timeout()).map(Box::new);
         if self.may_be_split {
-            self.review_split(to.connection, replicas, api);
+            self.review_split(now.at, to.connection, replicas, api);
         }
         if self.is_for_a_gateway(api, &to, replicas) {
             return self.pass_on(api, Call { now, replicas, to });
@@ -667,6 +682,12 @@ impl Produce {
             }
         }
         let connections = &mut api.connections;
+        if self.has_unsafe_signature
+            && let Some(notes) = connections.notes(to.connection)
+        {
+            let batches = self.entries.iter().filter_map(|it| Some((it.id?, it.sequence?, it.error())));
+            notes.rewinds.note(now.at, errors().any(|it| !it.is_retriable()), batches);
+        }
         if refused > 0 && self.transactional_id.is_some() {
             self.note_owed(now, &to, connections, replicas);
         }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
-use shoal_base::{Moment, PartitionId, Sequence, TunnelBatch, TunnelRequest, TunnelWrite};
+use shoal_base::{Moment, PartitionId, Rewinding, Sequence, TunnelBatch, TunnelRequest, TunnelWrite};
 use shoal_kafka_codec::messages::delete_records_request::{DeleteRecordsPartition, DeleteRecordsTopic};
 use shoal_kafka_codec::messages::delete_records_response::{
     DeleteRecordsPartitionResult, DeleteRecordsTopicResult,
@@ -162,8 +162,11 @@ impl Part {
     /// KafkaJS would repeat the whole send for one batch's error, with other sequences and perhaps other records. We repeat the same bytes.
     fn settle(&mut self, answer: Answer, is_repeated: impl FnOnce(ErrorCode) -> bool) {
         let is_harmless = matches!(self.asked, Some((_, Asked::Write(_, Some(_)) | Asked::Offset(_))));
+        // The retry that it must wait for cannot be sent before it has been answered.
+        let is_told_to_wait = answer.error() == Some(ErrorCode::NotEnoughReplicas)
+            && matches!(&self.asked, Some((_, Asked::Write(it, _))) if matches!(it.rewinding, Rewinding::MayOvertake { .. }));
         self.state = match answer.error() {
-            Some(error) if is_harmless && is_repeated(error) => State::Unsent(error),
+            Some(error) if is_harmless && !is_told_to_wait && is_repeated(error) => State::Unsent(error),
             _ => State::Answered(answer),
         };
     }
@@ -401,6 +404,13 @@ impl Job {
     pub(super) fn respond(self, now: Moment, connections: &mut Connections) {
         let (refused, throttle_ms) = (self.errors().count(), (self.throttled_until - now).as_millis() as i32);
         let is_all_refused = refused == self.parts.len();
+        if let Some(notes) = connections.notes(self.to.connection) {
+            let batches = self.parts.iter().filter_map(|part| match part.asked {
+                Some((id, Asked::Write(_, sequence))) => Some((id, sequence?, part.error())),
+                _ => None,
+            });
+            notes.rewinds.note(now, self.errors().any(|it| !it.is_retriable()), batches);
+        }
         macro_rules! topics {
             ($variant:ident, $topic:ident::$named:ident::$with:ident, $refusal:expr) => {
                 by_topic(self.parts.into_iter().filter_map(|part| match part.state {

@@ -199,3 +199,37 @@ fn a_retry_that_is_dealt_out_anew_fails_for_good_and_the_next_send_is_stored() {
         assert_eq!(write_batches(&mut cluster, clients[client], batches).unwrap(), answers);
     }
 }
+
+#[test]
+fn a_send_does_not_take_the_sequence_of_one_that_may_be_repeated_until_that_has_had_time() {
+    const WAITS: (i16, i64) = (19, -1);
+    for (is_passed_on, is_repeated) in [(false, true), (false, false), (true, true), (true, false)] {
+        let mut cluster = Cluster::new(1).upgraded();
+        let [lost, new] = [(); 2].map(|()| cluster.connect(usize::from(is_passed_on)));
+        let mut send = |client, first, values, then_ms| {
+            let answers = write_batches(&mut cluster, client, [(0, letters(first, values))]);
+            cluster.wait(then_ms);
+            answers.unwrap()[0]
+        };
+        assert_eq!(send(lost, 0, "a", 0), (0, 0));
+        assert_eq!([send(new, 0, "b", 4000), send(new, 0, "b", 1000)], [WAITS; 2]);
+        if is_repeated {
+            assert_eq!(send(new, 0, "a", 0), (0, 0));
+        }
+        assert_eq!(send(new, is_repeated.into(), "b", 0), (0, 1));
+    }
+}
+
+#[test]
+fn after_a_request_has_failed_for_good_its_records_may_come_again_with_more() {
+    for is_passed_on in [false, true] {
+        let mut cluster = Cluster::new(2).upgraded();
+        cluster.configure("max.message.bytes", "1000");
+        let client = cluster.connect(usize::from(is_passed_on));
+        let too_large = batch(&[1], 2000, Codec::None, Some(Sequence { producer: 5, ..WITHOUT_ID }));
+        assert_eq!(offsets_of(&mut cluster, client, [letters(0, "ab"), too_large]), [0, -1]);
+        for _ in 0..2 {
+            assert_eq!(offsets_of(&mut cluster, client, [letters(0, "abc"), letters(0, "d")]), [2, 0]);
+        }
+    }
+}

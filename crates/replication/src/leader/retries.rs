@@ -21,8 +21,10 @@
 //! A batch is *apart* if it begins as the last one did, and is seen to share no record with any that it overlaps. Sarama
 //! can look like KafkaJS, and cuts its batches anew for a retry.
 //!
-//! What would be new is `Unknowable` if it is wound back in its connection's first request, since KafkaJS deals out records
-//! without keys anew for a retry.
+//! Behind a [`SequenceHint::Abandoned`] batch one need not be apart.
+//!
+//! What begins as the last batch did, and is not its retry, is `Unknowable` in its connection's first request, since KafkaJS deals
+//! out records without keys anew for a retry. What would be new is refused for now if it [may overtake](SequenceHint::MayOvertake) that retry.
 //!
 //! Nearly every retry is its original byte for byte, which the checksum shows. Some clients date a retry anew, so if the
 //! checksums differ, the original is read and the records are compared. A write that is no retry pays for none of this.
@@ -63,12 +65,19 @@ impl Leader {
         waiter: Waiter,
     ) -> Result<(), Refusal> {
         let mut check = self.decide(cx, &batch, shown)?;
-        if check == Some(SequenceCheck::Next)
-            && shown == (SequenceHint::SequenceReset { is_first: true })
-            && !batch.header().is_transactional()
-            && batch.header().sequence().is_some_and(|it| cx.log(self.id).begins_as_last(it))
-        {
-            check = Some(SequenceCheck::Unknowable);
+        let is_wound_back = || {
+            let sequence = batch.header().sequence().filter(|_| !batch.header().is_transactional());
+            sequence.is_some_and(|it| cx.log(self.id).begins_as_last(it))
+        };
+        match (shown, check) {
+            (SequenceHint::MayOvertake { .. }, Some(SequenceCheck::Next)) if is_wound_back() => {
+                return Err(Refusal::Overtaking);
+            }
+            (
+                SequenceHint::SequenceReset { is_first: true },
+                Some(SequenceCheck::Next | SequenceCheck::OutOfOrder),
+            ) if is_wound_back() => check = Some(SequenceCheck::Unknowable),
+            _ => {}
         }
         // After an error that it retries, librdkafka takes the next batch's success for this one's too.
         if check != Some(SequenceCheck::Reused) {
@@ -99,13 +108,16 @@ impl Leader {
         let began = log.transactions().open().get(&sequence.producer).map(|open| open.first);
         let is_used = header.is_transactional() && log.has_used(sequence);
         let may_be_wound_back =
-            matches!(shown, SequenceHint::SequenceReset { .. }) && log.begins_as_last(sequence);
+            matches!(shown, SequenceHint::SequenceReset { .. } | SequenceHint::MayOvertake { is_wide: true })
+                && log.begins_as_last(sequence);
+        let is_abandoned = shown == SequenceHint::Abandoned && log.begins_as_last(sequence);
         let settled = match (check, shown) {
             (_, SequenceHint::Redone) if is_used && began.is_none() => Some(Next),
             (Duplicate { .. }, _) if began.is_some() || !header.is_transactional() => None,
             (Duplicate { .. }, _) => Some(Reused),
             _ if is_used => Some(Reused),
             (OutOfOrder, SequenceHint::First) | (Unknowable, SequenceHint::Redone) => Some(Next),
+            (OutOfOrder, _) if is_abandoned => Some(Next),
             (OutOfOrder, _) if may_be_wound_back => return self.next_if_apart(cx, batch, sequence),
             (Unknowable, SequenceHint::NewEpoch) if sequence.first == 0 => Some(Next),
             _ => Some(check),
@@ -121,7 +133,7 @@ impl Leader {
             Verdict::Retry(original) => original.into(),
             Verdict::Unknowable if shown != SequenceHint::Replacement => Unknowable,
             Verdict::OtherRecords if header.is_transactional() => Reused,
-            _ if is_last => Next,
+            _ if is_last || is_abandoned => Next,
             _ if may_be_wound_back => return self.next_if_apart(cx, batch, sequence),
             _ => OutOfOrder,
         }))

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use shoal_base::{Moment, NewBatch, Sequence, TunnelBatch, TunnelWrite};
+use shoal_base::{Moment, NewBatch, Rewinding, Sequence, TunnelBatch, TunnelWrite};
 use shoal_kafka_codec::messages::TopicName;
 use shoal_kafka_codec::{ErrorCode, StrBytes};
 use shoal_metadata::{Image, Operation};
@@ -88,9 +88,11 @@ impl Entry {
             first_record,
             plain_bytes,
             largest_inflated,
-            may_be_wound_back: match self.guessed {
-                SequenceHint::SequenceReset { is_first } => Some(is_first),
-                _ => None,
+            rewinding: match self.guessed {
+                SequenceHint::SequenceReset { is_first } => Rewinding::SequenceReset { is_first },
+                SequenceHint::MayOvertake { is_wide } => Rewinding::MayOvertake { is_wide },
+                SequenceHint::Abandoned => Rewinding::Abandoned,
+                _ => Rewinding::None,
             },
         };
         Ok((batch, self.sequence))
@@ -116,9 +118,12 @@ impl Entry {
                 largest_inflated,
             }),
             has_outgrown: sent.has_outgrown,
-            guessed: sent
-                .may_be_wound_back
-                .map_or(SequenceHint::None, |is_first| SequenceHint::SequenceReset { is_first }),
+            guessed: match sent.rewinding {
+                Rewinding::SequenceReset { is_first } => SequenceHint::SequenceReset { is_first },
+                Rewinding::MayOvertake { is_wide } => SequenceHint::MayOvertake { is_wide },
+                Rewinding::Abandoned => SequenceHint::Abandoned,
+                Rewinding::None => SequenceHint::None,
+            },
         })
     }
 }

@@ -1,0 +1,76 @@
+//! What a connection of an idempotent KafkaJS has been told about sequences that it will use again.
+//!
+//! It takes back the sequences of a request that has failed, even if its batches were stored, and gives them to whichever send is next.
+//! If that is another one, and is stored, the first comes again under a new sequence, and no broker can know it. So the other is
+//! refused for a while, with an error that it retries. If the first was given up, nothing is waited for.
+
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use shoal_base::{Moment, PartitionId, Sequence};
+use shoal_kafka_codec::ErrorCode;
+use shoal_partitions::SequenceHint;
+
+/// KafkaJS first retries after 0.3 s. The five retries of the send that waits last at least 7.4 s.
+const AWAITS_A_RETRY_FOR: Duration = Duration::from_secs(5);
+const MOST_NOTED: usize = 4096;
+
+#[derive(Default)]
+pub(crate) struct Rewinds(FxHashMap<PartitionId, Rewind>);
+
+/// A partition's last batch, whose request has failed.
+struct Rewind {
+    producer: i64,
+    first: i32,
+    waits_until: Moment,
+    /// It was stored, and its request failed for good.
+    is_abandoned: bool,
+}
+
+impl Rewinds {
+    fn of(&self, id: PartitionId, batch: Sequence) -> Option<&Rewind> {
+        self.0.get(&id).filter(|it| (it.producer, it.first) == (batch.producer, batch.first))
+    }
+
+    /// `while_awaited` is the hint for as long as the retry of an earlier batch may come.
+    pub fn hint(
+        &self,
+        now: Moment,
+        id: PartitionId,
+        batch: Sequence,
+        while_awaited: Option<SequenceHint>,
+    ) -> Option<SequenceHint> {
+        match self.of(id, batch) {
+            Some(Rewind { is_abandoned: true, .. }) => Some(SequenceHint::Abandoned),
+            Some(rewind) if rewind.waits_until <= now => None,
+            _ => while_awaited,
+        }
+    }
+
+    /// Takes the answer to one request: each batch with its error.
+    pub fn note(
+        &mut self,
+        now: Moment,
+        has_failed_for_good: bool,
+        batches: impl Iterator<Item = (PartitionId, Sequence, Option<ErrorCode>)>,
+    ) {
+        for (id, batch, error) in batches {
+            if error.is_none() && !has_failed_for_good {
+                self.0.remove(&id);
+            } else if self.0.len() < MOST_NOTED || self.0.contains_key(&id) {
+                let earlier = self.of(id, batch);
+                let waits_until = match has_failed_for_good {
+                    true => now,
+                    false => earlier.map_or(now + AWAITS_A_RETRY_FOR, |it| it.waits_until),
+                };
+                // After an error that leaves it open, the last batch may be one whose retry will come.
+                let is_abandoned = error
+                    .is_none_or(|error| !error.is_retriable() && earlier.is_some_and(|it| it.is_abandoned));
+                self.0.insert(
+                    id,
+                    Rewind { producer: batch.producer, first: batch.first, waits_until, is_abandoned },
+                );
+            }
+        }
+    }
+}
