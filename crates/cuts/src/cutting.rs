@@ -6,18 +6,22 @@
 //! 3. Run a [round](crate::rounds): read all ends, ask the coordinators who is committing, and read all ends again.
 //! 4. List the partitions. A new one counts as 0 in the first ends. Wait until the copies or their stages have the second ends.
 //! 5. Repeat from step 3 until each producer has a bound.
-//! 6. Begin again if, since step 1, a gap was met before the last ends, or a partition was attached anew.
+//! 6. Begin again if, since step 1, a gap was met before the last ends, a partition was attached anew, or a topic has come
+//!    into view that is not [known to be new](Writer::handle_young).
 //! 7. Record the cut. The stages may now be drained by its bounds.
 //! 8. Write the commits, and mark the cut as done. Its time now counts, and the starts [may be raised](Writer::due_starts).
 //!
 //! A topic that the source deletes meanwhile is [left out](Writer::handle_deletions), and the cut goes on.
+//!
+//! While the source has an open loss alarm, it may lack what it had confirmed, so a cut keeps the time of the one before.
+//! If it has lost decisions, its retention may be one that had been replaced, so a cut permits no deletion and no compaction.
 //!
 //! So all that was written before a commit, a deletion or a compaction was read lies before the ends, and is covered.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use shoal_base::{Offset, mark};
-use shoal_metadata::{Allowance, Bound, Cut, CutId, CutPart};
+use shoal_metadata::{Alarm, Allowance, Bound, Cut, CutId, CutPart};
 use uuid::Uuid;
 
 use crate::rounds::{Commit, Rounds};
@@ -99,6 +103,8 @@ pub struct Upstream {
     pub unix_ms: Option<i64>,
     /// Of its last cut, for each of those topics.
     pub parts: BTreeMap<Uuid, CutPart>,
+    /// Of the source, whether or not it is a standby.
+    pub alarm: Alarm,
 }
 
 /// Why a cut takes long.
@@ -145,6 +151,8 @@ pub(crate) struct Attempt {
     rounds: Rounds,
     /// As the first round found it.
     upstream: Option<Upstream>,
+    /// The gravest that the source has told of.
+    alarm: Alarm,
     committing: BTreeSet<i64>,
     /// What the copies must reach in this round.
     ends: BTreeMap<Place, End>,
@@ -152,6 +160,8 @@ pub(crate) struct Attempt {
     gaps: Offsets,
     /// The topics of which a partition has been attached anew, or whose copy has been replaced.
     pub restarted: BTreeSet<Uuid>,
+    /// Those that the source is known to have made since the survey.
+    young: BTreeSet<Uuid>,
     /// Those that the source has deleted since the survey.
     deleted: BTreeSet<Uuid>,
     is_void: bool,
@@ -226,6 +236,7 @@ impl Attempt {
     }
 
     fn allowance_of(&self, source: Uuid) -> Option<Allowance> {
+        (self.alarm < Alarm::Decisions).then_some(())?;
         let &Compaction { lag_ms, tombstone_life_ms } = self.survey.compacted.get(&source)?;
         let mut ends = self.allowance.get(&source)?.clone();
         // A standby serves plain records that its own cut has not reached.
@@ -267,10 +278,12 @@ impl Writer {
             outline: Outline::new(),
             rounds: Rounds::default(),
             upstream: None,
+            alarm: Alarm::None,
             committing: BTreeSet::new(),
             ends: BTreeMap::new(),
             gaps: Offsets::new(),
             restarted: BTreeSet::new(),
+            young: BTreeSet::new(),
             deleted: BTreeSet::new(),
             is_void: false,
             awaited: None,
@@ -319,6 +332,14 @@ impl Writer {
         self.attempt.as_mut().is_some_and(|attempt| attempt.leave_out_deleted(outline))
     }
 
+    /// These topics have been [proved](crate::Sightings) to be new. Any other that a cut meets late may have been hidden or promoted
+    /// until then, and have commits and markers from before the cut's first ends.
+    pub fn handle_young(&mut self, topics: impl IntoIterator<Item = Uuid>) {
+        if let Some(attempt) = &mut self.attempt {
+            attempt.young.extend(topics);
+        }
+    }
+
     /// What the cut under way has last waited for.
     pub fn awaited(&self) -> Option<Awaited> {
         self.attempt.as_ref()?.awaited
@@ -340,6 +361,7 @@ impl Writer {
                 attempt.outline = self.without_promoted(survey.outline.clone());
                 attempt.surveyed = places(&attempt.outline).collect();
                 attempt.unix_ms = attempt.unix_ms.min(survey.upstream.unix_ms.unwrap_or(i64::MAX));
+                attempt.alarm = survey.upstream.alarm;
                 attempt.survey = survey;
                 Phase::Markers
             }
@@ -363,6 +385,7 @@ impl Writer {
             (Phase::Coordinators, Answer::Committing(producers, upstream)) => {
                 // A topic that has been promoted there may share transactions with the source's own.
                 attempt.is_void |= !upstream.parts.keys().eq(attempt.survey.upstream.parts.keys());
+                attempt.alarm = attempt.alarm.max(upstream.alarm);
                 attempt.upstream.get_or_insert(upstream);
                 attempt.committing = producers;
                 Phase::SecondEnds
@@ -400,7 +423,9 @@ impl Writer {
             }
             (Phase::Committing, Answer::Done) => Phase::Finishing,
             (Phase::Finishing, Answer::Done) => {
-                self.starts = Some((attempt.id, std::mem::take(&mut attempt.starts)));
+                let starts = std::mem::take(&mut attempt.starts);
+                self.starts = (attempt.alarm < Alarm::Decisions).then_some((attempt.id, starts));
+                self.done_unix_ms = Some(attempt.unix_ms);
                 Phase::Done
             }
             (phase, answer) => panic!("{answer:?} is no answer in the phase {phase:?}"),
@@ -432,6 +457,11 @@ impl Writer {
             mark!("cuts: a gap voids a cut", if has_gap);
             return Phase::Void;
         }
+        let is_surveyed = |topic| attempt.surveyed.binary_search(&Place { topic, index: 0 }).is_ok();
+        if attempt.outline.keys().any(|it| !is_surveyed(*it) && !attempt.young.contains(it)) {
+            mark!("cuts: an old topic comes into view amid a cut");
+            return Phase::Void;
+        }
         let is_unread = |topic| self.topics.get(topic).is_some_and(|it| it.first_unread().is_some());
         if !self.unread.is_empty() || attempt.deleted.iter().any(is_unread) {
             return Phase::Void;
@@ -440,6 +470,10 @@ impl Writer {
         attempt.awaited = attempt.rounds.unbounded_producer().map(Awaited::Producer);
         if attempt.awaited.is_some() {
             return Phase::FirstEnds;
+        }
+        if attempt.alarm > Alarm::None {
+            mark!("cuts: a source's loss alarm stops the time");
+            attempt.unix_ms = attempt.unix_ms.min(self.done_unix_ms.unwrap_or(i64::MAX));
         }
         let is_named = |&(source, _): &(&Uuid, &Topic)| {
             attempt.outline.contains_key(source) || attempt.allowance.contains_key(source)

@@ -35,6 +35,10 @@ pub struct Watch {
     /// When we sent the latest of the pings that it has answered.
     pub answered_up_to: Moment,
     pinged: Option<Moment>,
+    /// When it last ended a silence that its kernel had not shared. Earlier pings may have waited for its process.
+    pub woke: Moment,
+    /// When its last silence of note began, and for how long it lasted.
+    last_stall: Option<(Moment, Duration)>,
     answer: Option<Answer>,
     doubt: Option<Suspicion>,
     /// When other monitors began to doubt it, and when they last said so.
@@ -104,6 +108,8 @@ impl Watch {
             search: None,
             answered_up_to: Moment::START,
             pinged: None,
+            woke: Moment::START,
+            last_stall: None,
             answer: None,
             doubt: None,
             rumour: None,
@@ -155,11 +161,17 @@ impl Watch {
         from: Incarnation,
         pinged: Moment,
         stall: Option<Stall>,
+        longest_trip: Duration,
     ) -> bool {
         self.answered_up_to = self.answered_up_to.max(pinged);
+        self.last_stall = self.last_stall(now);
+        let unanswered_for = self.doubt.as_ref().map_or(Duration::ZERO, |doubt| now - doubt.asked);
+        if unanswered_for > 2 * (BEAT + self.ignored_knocks(now).0) {
+            self.woke = now;
+        }
         let doubt = self.doubt.take_if(|doubt| doubt.hinted.is_none() || pinged >= doubt.opened);
         let was_stalled = doubt.as_ref().is_some_and(|doubt| doubt.accepted > 0);
-        let lapsed = doubt.is_some_and(|doubt| now - doubt.since > STALL_OF_NOTE);
+        let lapsed = doubt.is_some_and(|doubt| now - doubt.since > STALL_OF_NOTE + longest_trip);
         let before = self.answer;
         let is_replaced = from != self.broker.incarnation;
         // A fenced broker returns once it answers its clients. If other work is still late, it is demoted next.
@@ -256,7 +268,7 @@ impl Watch {
             None if doubt.refused => FOLLOW_UP * 2,
             None => ms(2) * (1 << doubt.accepted.min(9)),
         };
-        let is_overdue = doubt.hinted.is_some() || now - doubt.since >= pace.patience;
+        let is_overdue = doubt.hinted.is_some() || now - doubt.opened >= pace.patience;
         let is_time = is_overdue && is_due(doubt.knocked, gap.max(pace.least_gap), now);
         if is_time {
             doubt.knocked = Some(now);
@@ -291,6 +303,12 @@ impl Watch {
 
     pub fn silence(&self, now: Moment) -> Duration {
         self.doubt.as_ref().map_or(Duration::ZERO, |doubt| now - doubt.since)
+    }
+
+    /// It may still be going on.
+    pub fn last_stall(&self, now: Moment) -> Option<(Moment, Duration)> {
+        let ongoing = self.doubt.as_ref().map(|doubt| (doubt.since, now - doubt.since));
+        ongoing.filter(|&(_, lasted)| lasted >= STALL_OF_NOTE).or(self.last_stall)
     }
 
     pub fn stall(&self) -> Option<Stall> {
@@ -336,7 +354,8 @@ impl Watch {
         }
     }
 
-    pub fn has_been_well(&self, now: Moment, time: Duration) -> bool {
-        self.silence(now) < STALL_OF_NOTE && self.answer.is_some_and(|it| it.at - it.well_since >= time)
+    pub fn has_been_well(&self, now: Moment, time: Duration, longest_trip: Duration) -> bool {
+        self.silence(now) < STALL_OF_NOTE + longest_trip
+            && self.answer.is_some_and(|it| it.at - it.well_since >= time)
     }
 }

@@ -1,5 +1,7 @@
 //! What the connections' side sends to the partitions, and what comes back. Nothing here borrows from either side.
 
+use std::time::Duration;
+
 use shoal_base::{
     BrokerId, LeaderEpoch, Marker, NewBatch, Now, Offset, PartitionId, Query, Ruling, Sequence, Traces,
     TransactionMessage,
@@ -31,7 +33,7 @@ impl ConnectionId {
 }
 
 pub enum Message {
-    /// It ends in one [`Reply::Rejected`] or one [`Notice::Written`], within a few seconds.
+    /// It ends in one [`Reply::Rejected`] or one [`Notice::Written`], within a few seconds or its time-out.
     Write(Write),
     /// Likewise.
     Copies(Copies),
@@ -117,6 +119,7 @@ pub enum Reply {
 /// One produced batch, which has passed all checks that need no log.
 pub struct Write {
     pub waiter: Waiter,
+    pub timeout: Duration,
     pub id: PartitionId,
     pub batch: NewBatch,
     pub evidence: Evidence,
@@ -130,6 +133,8 @@ pub struct Write {
 pub struct Evidence {
     /// If the log does not know the producer, this batch may be its first there, whatever its sequence.
     pub may_be_first: bool,
+    /// Its client has shown that it has no earlier batch to send. That is enough if the log has forgotten the producer.
+    pub is_earliest: bool,
     /// See [`SequenceHint::Replacement`].
     pub is_replacement: bool,
     /// What counts if nothing else is shown.
@@ -165,6 +170,7 @@ pub struct OwedKey(pub u64);
 /// At least one batch of a mirror's. They keep their offsets, and the log must end at `log_end`.
 pub struct Copies {
     pub waiter: Waiter,
+    pub timeout: Duration,
     pub id: PartitionId,
     pub log_end: Offset,
     pub batches: Vec<NewBatch>,
@@ -176,6 +182,8 @@ pub struct Copies {
 pub struct Gap {
     /// We lead, and the log has no batch of the producer.
     pub is_producer_unknown: bool,
+    /// We lead, and the log may have forgotten the batches that would fill the gap.
+    pub is_producer_forgotten: bool,
     /// The batch would begin a transaction, and its producer's last one here was aborted.
     pub follows_abort: bool,
     /// Its client may owe an earlier batch.

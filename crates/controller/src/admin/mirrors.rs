@@ -5,7 +5,8 @@ use std::collections::BTreeMap;
 use rand::rngs::SmallRng;
 use shoal_base::{LeaderEpoch, TopicId, mark};
 use shoal_metadata::{
-    Admin, CopyNote, Image, Mirror, MirrorChange, NewPartitions, Partition, Record, RefusalKind, Term, Topic,
+    Admin, CopyNote, Image, Mirror, MirrorChange, Move, NewPartitions, Partition, Record, RefusalKind, Term,
+    Topic,
 };
 use uuid::Uuid;
 
@@ -32,6 +33,12 @@ pub fn change(
         MirrorChange::Create { name, source, source_epoch, partitions, copies, config } => {
             if source.len() > LONGEST_SOURCE {
                 return refuse(RefusalKind::InvalidRequest, "The name of the source is too long.");
+            }
+            if draft.image().copies.moves.get(&source) == Some(&Move::Deleted) {
+                return refuse(
+                    RefusalKind::InvalidRequest,
+                    "It has been promoted and deleted, and stays so.",
+                );
             }
             let first_epoch = epoch_above(draft, source_epoch)?;
             let partitions = NewPartitions::Placed { count: Some(partitions), copies };

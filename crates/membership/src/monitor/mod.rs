@@ -14,14 +14,15 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use shoal_base::{BrokerId, Moment, Sender, Stall};
+use shoal_base::{BrokerId, Moment, RoundTrip, Sender, Stall};
 use shoal_metadata::{BrokerState, Image};
 
 use crate::machines::Machines;
 use crate::message::{Body, Grade, Outbox, Reading, Report};
 use crate::monitor_quorum::Testimony;
 use crate::rack::Rack;
-use crate::timing::{BEAT, LATE_WORD_LASTS, ms};
+use crate::round_trip::Network;
+use crate::timing::{BEAT, LATE_WORD_LASTS, STALL_OF_NOTE, ms};
 use crate::watch::{Pace, Watch};
 use crate::{Knock, Output};
 
@@ -57,12 +58,15 @@ pub struct FailureMonitor {
     reviewed: Moment,
     /// The end of our own last stall.
     woke: Moment,
+    /// When our last stall of note began, and for how long it lasted.
+    last_stall: Option<(Moment, Duration)>,
     blind_for: Duration,
     sighted_for: Duration,
     /// The slower clock: a majority of the voters have answered pings that we sent this late.
     horizon: Moment,
     /// Whether this broker's own work is late.
     pub is_stalled: bool,
+    pub network: RoundTrip,
 }
 
 impl FailureMonitor {
@@ -86,10 +90,12 @@ impl FailureMonitor {
             next_review: now,
             reviewed: now,
             woke: now,
+            last_stall: None,
             blind_for: Duration::ZERO,
             sighted_for: Duration::ZERO,
             horizon: now,
             is_stalled: false,
+            network: RoundTrip::default(),
         }
     }
 
@@ -154,12 +160,19 @@ impl FailureMonitor {
         }
     }
 
-    pub fn handle_pong(&mut self, now: Moment, from: Sender, pinged: Moment, stall: Option<Stall>) {
+    pub fn handle_pong(
+        &mut self,
+        now: Moment,
+        from: Sender,
+        pinged: Moment,
+        stall: Option<Stall>,
+        network: &mut Network,
+    ) {
         let Some(watch) = self.watches.get_mut(&from.id) else { return };
         if watch.is_knocked_at() {
             self.next_review = now;
         }
-        let is_prompt = watch.handle_pong(now, from.incarnation, pinged, stall);
+        let is_prompt = watch.handle_pong(now, from.incarnation, pinged, stall, self.network.longest);
         let were_we_awake = pinged >= self.woke && now - self.reviewed <= BEAT * 2;
         if let Some(rack) = self.racks.get_mut(rack_of(&self.image, from.id)) {
             rack.close_question();
@@ -167,10 +180,16 @@ impl FailureMonitor {
                 rack.round_trip.sample(now - pinged);
             }
         }
+        if is_prompt && were_we_awake {
+            network.sample(now, from.id, now - pinged);
+            if pinged >= watch.woke {
+                network.sample_spike(now, from.id, now - pinged);
+            }
+        }
     }
 
     pub fn handle_report(&mut self, now: Moment, from: Sender, pinged: Moment, report: Report) {
-        let fresh_until = pinged.min(now) + FRESH + self.round_trip(from.id) * 2;
+        let fresh_until = pinged.min(now) + self.fresh_for(from.id);
         if now - pinged >= LATE_WORD_LASTS || !self.voters.contains(&from.id) {
             return;
         }
@@ -200,7 +219,24 @@ impl FailureMonitor {
     }
 
     pub fn has_seen_well(&self, now: Moment, id: BrokerId, time: Duration) -> bool {
-        self.watches.get(&id).is_some_and(|watch| watch.has_been_well(now, time))
+        self.watches.get(&id).is_some_and(|watch| watch.has_been_well(now, time, self.network.longest))
+    }
+
+    pub fn last_stalls(&self, now: Moment) -> impl Iterator<Item = (BrokerId, (Moment, Duration))> {
+        let live = self.watches.values().filter(|watch| watch.is_live());
+        let of_others = live.filter_map(move |watch| Some((watch.broker.id, watch.last_stall(now)?)));
+        of_others.chain(self.last_stall.map(|stall| (self.me.id, stall)))
+    }
+
+    pub fn has_heard(&self, now: Moment, id: BrokerId) -> bool {
+        self.watches.get(&id).and_then(Watch::answered).is_some_and(|at| now - at < self.fresh_for(id))
+    }
+
+    /// An election may need the votes of the furthest rack.
+    pub fn round_trip_of_votes(&self) -> RoundTrip {
+        let racks = self.voters.iter().filter_map(|&id| self.racks.get(rack_of(&self.image, id)));
+        let furthest = racks.map(|rack| rack.round_trip.mean).max().unwrap_or_default();
+        self.network.max(RoundTrip::steady(furthest))
     }
 
     pub fn poll(&mut self, now: Moment, outbox: &mut Outbox) {
@@ -227,10 +263,14 @@ impl FailureMonitor {
     }
 
     fn discount_blindness(&mut self, now: Moment) {
-        let elapsed = now - std::mem::replace(&mut self.reviewed, now);
+        let began = std::mem::replace(&mut self.reviewed, now);
+        let elapsed = now - began;
         let stalled = elapsed.saturating_sub(BEAT * 2);
         if !stalled.is_zero() {
             self.woke = now;
+        }
+        if elapsed >= STALL_OF_NOTE {
+            self.last_stall = Some((began, elapsed));
         }
         let blind = if self.is_in_touch(now) { stalled } else { elapsed };
         if !blind.is_zero() {
@@ -266,11 +306,7 @@ impl FailureMonitor {
     }
 
     fn is_in_touch(&self, now: Moment) -> bool {
-        let is_heard = |&&id: &&BrokerId| {
-            let answered = self.watches.get(&id).and_then(Watch::answered);
-            answered.is_some_and(|at| now - at < FRESH + self.round_trip(id) * 2)
-        };
-        1 + self.voters.iter().filter(is_heard).count() >= self.majority()
+        1 + self.voters.iter().filter(|&&id| self.has_heard(now, id)).count() >= self.majority()
     }
 
     fn ask_sentinels(&mut self, now: Moment) {
@@ -286,7 +322,7 @@ impl FailureMonitor {
         let in_doubt = self.watches.values().filter(|watch| watch.is_knocked_at()).count();
         let least_gap = (BEAT * (in_doubt / 8) as u32).min(ms(250));
         let reading = Reading { incarnation: self.me.incarnation, at: now };
-        let patience = self.longest_round_trip().max(BEAT);
+        let patience = self.bound_of_furthest_rack().max(BEAT);
         for watch in self.watches.values_mut() {
             // The voters are few, and the election waits for news of them.
             let pace = Pace { patience, least_gap: if watch.is_voter { Duration::ZERO } else { least_gap } };
@@ -304,12 +340,25 @@ impl FailureMonitor {
         self.voters.len() / 2 + 1
     }
 
+    fn fresh_for(&self, id: BrokerId) -> Duration {
+        FRESH + (self.bound_of_rack(id) * 2).max(self.network.longest)
+    }
+
+    /// How much of this broker's silence the network can explain.
     fn round_trip(&self, id: BrokerId) -> Duration {
-        let rack = self.racks.get(rack_of(&self.image, id));
-        rack.map_or_else(|| self.longest_round_trip(), |rack| rack.round_trip.bound())
+        self.bound_of_rack(id).max(self.network.longest)
     }
 
     fn longest_round_trip(&self) -> Duration {
+        self.bound_of_furthest_rack().max(self.network.longest)
+    }
+
+    fn bound_of_rack(&self, id: BrokerId) -> Duration {
+        let rack = self.racks.get(rack_of(&self.image, id));
+        rack.map_or_else(|| self.bound_of_furthest_rack(), |rack| rack.round_trip.bound())
+    }
+
+    fn bound_of_furthest_rack(&self) -> Duration {
         self.racks.values().map(|rack| rack.round_trip.bound()).max().unwrap_or_default()
     }
 }

@@ -46,6 +46,13 @@ impl Peer {
         })
     }
 
+    /// Whether the link has enough on its way that only what is urgent should follow. One round is always allowed.
+    pub fn has_enough(&self, round_bytes: usize, loses_ground: bool) -> bool {
+        let is_full = self.dues.balance.is_full() && !loses_ground;
+        let backlog = self.link.as_ref().map(|link| &link.backlog).filter(|it| !it.rounds.is_empty());
+        backlog.is_some_and(|backlog| is_full || !backlog.window.has_room(round_bytes))
+    }
+
     pub fn is_ready_for_awaited(&self) -> bool {
         self.link.as_ref().is_some_and(|link| !link.backlog.awaited.is_empty() && link.has_room_for_round())
     }

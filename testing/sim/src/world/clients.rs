@@ -44,14 +44,14 @@ pub struct Port {
     is_flooder: bool,
     is_dismissed: bool,
     muted_until: Moment,
-    /// When each of the unanswered requests that have gone in did so, if it is a write.
-    handled: VecDeque<Option<Duration>>,
+    /// When each of the unanswered requests that have gone in did so, and its time-out, if it is a write.
+    handled: VecDeque<Option<(Duration, Duration)>>,
     /// Present while an honest client's request waits for nothing but its turn.
     pub wait: Option<Wait>,
 }
 
 impl Port {
-    pub fn oldest_unanswered_write(&self) -> Option<Duration> {
+    pub fn oldest_unanswered_write(&self) -> Option<(Duration, Duration)> {
         self.handled.front().copied().flatten()
     }
 }
@@ -155,6 +155,10 @@ impl Driver<Client<Queues>> for Visitor<'_> {
         self.plane.recompression(id, request)
     }
 
+    fn followers_of(&mut self, request: &mut Request, all: &mut Vec<(BrokerId, u64)>) {
+        self.plane.followers_of(request, all)
+    }
+
     fn delay(&mut self, id: ConnectionId, request: &Request) -> Duration {
         let delay = self.plane.delay(self.now.at, id, request);
         self.has_put_off |= delay >= SHORTEST_REST;
@@ -164,7 +168,7 @@ impl Driver<Client<Queues>> for Visitor<'_> {
     fn handle(&mut self, id: ConnectionId, request: Request) {
         let nanos = if request.pipelines() { NANOS_A_BYTE_WRITTEN } else { NANOS_A_BYTE_ASKED };
         self.lap += CALL + Duration::from_nanos(request.memory() as u64) * nanos;
-        let since = request.pipelines().then_some(self.at);
+        let since = request.pipelines().then(|| (self.at, request.write_timeout().unwrap_or(Duration::MAX)));
         self.port(id).handled.push_back(since);
         self.plane.handle(self.now, DataInput::ClientRequest(id, request));
     }
