@@ -54,6 +54,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [mending](mending.md): damage as ranges, mended in place from any copy.
 - [split-sends](split-sends.md): a split send of KafkaJS fails rather than being retried.
 - [gateway](gateway.md): KafkaJS is shown one broker instead, which passes its requests on.
+- [overtaking-sends](overtaking-sends.md): a send of KafkaJS waits for the retry whose sequence it would take.
 - [batch-table](batch-table.md): one table says whether a batch is new, a retry or refused.
 - [cost-of-the-later-fixes](cost-of-the-later-fixes.md): what the fixes after 0.3.0 cost, on three loads.
 - [producer-budget](producer-budget.md): forgetting producers without storing a retry twice, and what else grows.

@@ -4,13 +4,13 @@
 
 **Feature:** producing.
 
-**What is left:** An idempotent KafkaJS with concurrent sends can store a record twice if an answer is lost.
+**What is left:** An idempotent KafkaJS with concurrent sends can store a record twice if an answer is lost, and a second send hangs at the old broker while the first is repeated at a new one, or that repeat is over 5 s late.
 
-**Met:** in one fault.
+**Met:** in rare faults.
 
-**Test:** `concurrent-kafkajs-stores-twice`.
+**Test:** `stock-kafkajs-in-exact-histories`.
 
-**On Kafka:** `concurrent-kafkajs-stores-twice` loses confirmed records there. In each of two exact histories of `stock-kafkajs-in-exact-histories`, Kafka stored one record twice and lost another, and Shoal stored one twice.
+**On Kafka:** In each of two exact histories of `stock-kafkajs-in-exact-histories`, Kafka stored one record twice and lost another, and Shoal stores one twice in the second.
 
 **Remedy:** Use `@confluentinc/kafka-javascript` with idempotence.
 
@@ -25,7 +25,10 @@
 | Option that lost, on reasoning | Why |
 |---|---|
 | Confirm it as a retry | It may be a new record with the same contents, which would be lost. |
-| Have the other sends retry until the first has come again | Each needless retry can [lose records without keys](reminder-makes-kafkajs-lose-records.md). |
+
+**The fix.** [A send that would take the sequence of a stored batch waits for that one's retry](../overtaking-sends.md). The case of this name now holds.
+
+**Why the rest stays.** While the second send hangs it holds the first one's sequence, so the repeat comes under the next, in order. It has the bytes of a new send of an equal record.
 
 **The tests.** `an_equal_batch_under_a_later_sequence_is_stored` has the bytes that the broker sees.
 

@@ -1,18 +1,6 @@
 # half-keyed-kafkajs-stores-twice
 
-**Status:** client's fault. **Kind:** B.
-
-**Feature:** producing.
-
-**What is left:** If an answer is lost, an idempotent KafkaJS can store records twice when one `send()` has records both with and without keys.
-
-**Met:** in one fault.
-
-**Test:** `half-keyed-kafkajs-stores-twice`.
-
-**On Kafka:** `half-keyed-kafkajs-stores-twice` lost 36 confirmed records, where Shoal stored 7 twice. Of 24 further producers, 13 lost records and 5 were stuck on Kafka. On Shoal 9 stored records twice, and none lost any. Kafka can also fail a send that Shoal doubles.
-
-**Remedy:** Use `@confluentinc/kafka-javascript` with idempotence.
+**Status:** fixed. **Kind:** B.
 
 **Found by:** an independent check of the fixes.
 
@@ -20,6 +8,9 @@
 
 **The cause,** as read in the code and not traced. [The refusal of a retry that was dealt out anew](keyless-kafkajs-stores-twice.md) only meets a batch that would be new, in its connection's first request (`Leader::append` in `replication/src/leader/retries.rs`). A batch of another length that shares its keyed records with the stored one is out of order instead, which the client retries. The next attempt is no longer the first request, so a batch of the old length with other records is stored.
 
-**Tried in a proxy.** A final error at once for a used sequence cut the producers that stored twice from 9 to 4 of 12. It only narrows the fault, so it was [not built](../faults-of-clients.md).
+**The fix.** A batch of another length gets the final error too. In a proxy that alone had only cut the producers that stored twice from 9 to 4 of 12. With [a gateway](../gateway.md) the whole send meets it, and fails.
+[A retry that goes to other partitions altogether](keyless-kafkajs-stores-twice.md) is not seen.
 
-**The remedies** are [shown on both brokers](../faults-of-clients.md#the-remedies).
+**The tests.** The case of this name, which stored 20 records twice with the gateway alone, and `a_retry_of_another_length_fails_for_good_too`.
+
+**The cost.** The send fails although its records are stored.

@@ -1,14 +1,6 @@
 # kafkajs-with-repeated-records-stands-still
 
-**Status:** open, no time. **Kind:** C.
-
-**Feature:** producing. **Title:** An idempotent KafkaJS that repeats a failed send's records keeps failing.
-
-**What is left:** After a `send()` to several partitions has failed with a part stored, an idempotent KafkaJS fails every later one that has another number of records there and repeats a key and value of that part. Make the producer anew.
-
-**Met:** in one fault.
-
-**Test:** `kafkajs-with-repeated-records-stands-still`.
+**Status:** fixed. **Kind:** C.
 
 **Found by:** an independent check of the fixes.
 
@@ -16,4 +8,6 @@
 
 **The cause.** KafkaJS [takes back the sequences of stored batches](idempotent-kafkajs-stands-still.md). The first fix of that cured this case as well, but [let Sarama store records twice](wide-sarama-stores-twice.md). Since 95f07ecd a wound-back batch that shares a record with the stored one is out of order again (`next_if_apart` in `replication/src/leader/retries.rs`).
 
-**A fix to try:** Store it without a comparison if this connection was told that the stored batch's request failed for good, which `has_given_up` already says. Sarama's cases must still hold.
+**The fix.** It is stored without a comparison if its connection was told that the stored batch's request failed for good (`api/src/data/rewinds.rs`). Sarama never sends a confirmed batch again. A connection that is lost just then still needs the comparison.
+
+**The tests.** The case of this name, and `after_a_request_has_failed_for_good_its_records_may_come_again_with_more`.

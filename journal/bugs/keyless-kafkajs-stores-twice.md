@@ -1,6 +1,14 @@
 # keyless-kafkajs-stores-twice
 
-**Status:** fixed. **Kind:** B.
+**Status:** partly fixed. **Kind:** B.
+
+**Feature:** producing. **Title:** An idempotent KafkaJS can store records without keys twice.
+
+**What is left:** If an answer is lost, an idempotent KafkaJS stores records without keys twice when its retry deals them to other partitions. Give them keys or partitions.
+
+**Met:** in one fault.
+
+**Test:** `keyless-record-is-stored-again-in-another-partition`.
 
 **Found by:** an independent check.
 
@@ -9,7 +17,7 @@
 **The cause.** The retry runs the partitioner again, so each partition gets other records under a wound-back sequence. Those were stored as new.
 
 **The fix.** In a connection's first request to several partitions, a batch that begins as the producer's last one did and has other records fails with UNKNOWN_SERVER_ERROR. That ends the send, and the next is stored. A true retry, and any batch in sequence, are not touched.
-A broker that stored nothing of the first attempt, or gets only one partition, cannot tell or does not look. That remains part of [kafkajs-skips-records](kafkajs-skips-records.md).
+A partition that stored nothing of the first attempt cannot tell: the batch is in sequence there, and equals a new send of the same record.
 
 **What failed.** At first the refusal made the connection's next batch a replacement, which may not have another length. Two runs then lost 12 and 14 confirmed records, presumably as that send was retried in its turn.
 

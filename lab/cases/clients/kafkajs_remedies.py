@@ -12,7 +12,7 @@ from support.paths import NODE, PROGRAMS
 from support.placement import lay_out, lead, shown_leader
 from support.proxy import DOOR, LOSE_ANSWER, LOSE_REQUEST, Proxy, once, spawn
 from support.requests import PRODUCE
-from support.rig import case, host
+from support.rig import FAULT, case, host
 
 
 def producer(**settings):
@@ -94,10 +94,21 @@ def harm(outcomes):
     return "; ".join(f"{title}: {lost} lost, {twice} twice" for title, lost, twice in outcomes if lost or twice)
 
 
-@case(fails=r"^([^;]*: 0 lost, \d+ twice(; )?)+$")
+@case(fails=r"^two sends, a lost answer, the second hangs: 0 lost, 1 twice$")
 def stock_kafkajs_in_exact_histories(cluster):
     """P2, P12. KafkaJS with its own retries."""
     return harm(histories(cluster, "stock"))
+
+
+@case(fails="the send was confirmed, and its record is stored 2 times")
+def keyless_record_is_stored_again_in_another_partition(cluster):
+    """P12. An idempotent KafkaJS sends one record without a key, and the answer is lost. In the control it has a key."""
+    proxy = Proxy(cluster)
+    lay_out(cluster, "t", *[[1, 2, 3]] * 2)
+    send = producer(name="t", library="stock", idempotent=True)
+    proxy.faults["t"] = once(PRODUCE, 1, lambda: LOSE_ANSWER)
+    assert send(dealt("v", 0 if FAULT else 1)[:1]) == ["ok"]
+    return (count := len(cluster.read("t"))) != 1 and f"the send was confirmed, and its record is stored {count} times"
 
 
 @case

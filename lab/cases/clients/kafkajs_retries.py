@@ -122,7 +122,7 @@ def unless_each_once(cluster, said):
     return is_wrong and f"the sends said {said}, and the log holds {log}"
 
 
-@case(fails="the sends said ok,ok, and the log holds", flaky=True)
+@case
 def lost_refusal_lets_kafkajs_store_twice(cluster):
     """P12. Two sends of one record are under way, and the leader never changes. The first one's answer is lost with its
     connection, and so is the answer to its retry. In the control only the first answer is lost."""
@@ -185,7 +185,7 @@ def keyless_kafkajs_loses_records(cluster):
     return judge_redealt(cluster, 0, f"ip daddr {host(1)} tcp dport 9092")
 
 
-@case(fails=r"and [1-9]\d* stored twice", flaky=True)
+@case
 def half_keyed_kafkajs_stores_twice(cluster):
     """P12. Half of the records have keys. One broker's answers are lost for 0.3 s, and its connections reset."""
     return judge_redealt(cluster, 10, f"ip saddr {host(1)} tcp sport 9092")
@@ -204,7 +204,7 @@ producer.connect().then(async () => {
 })"""
 
 
-@case(fails=r"^0 of \d+ later sends succeeded")
+@case
 def kafkajs_with_repeated_records_stands_still(cluster):
     """One send fails for a record that is too large. Later ones have one more device. In the control no value repeats."""
     cluster.grow(1), cluster.create("t", "--partitions 2")
@@ -238,14 +238,14 @@ def with_a_time_out_of(cluster, seconds):
     return unless_each_once(cluster, said)
 
 
-@case(fails="the sends said ok,ok, and the log holds", flaky=True)
+@case
 def late_refusal_lets_kafkajs_store_twice(cluster):
     """P12. As lost-refusal-lets-kafkajs-store-twice, but the retry times out, and its connection stays open. In the control
     only the first answer is lost."""
     return with_a_time_out_of(cluster, 30)
 
 
-@case(fails="the sends said ok,ok, and the log holds", flaky=True)
+@case
 def late_refusal_lets_a_hasty_kafkajs_store_twice(cluster):
     """The same with a `requestTimeout` of 2 s."""
     return with_a_time_out_of(cluster, 2)
@@ -264,7 +264,7 @@ for (let n = 0; n < 8; n++) {
 }"""
 
 
-@case(fails=r"confirmed records are stored twice", flaky=True)
+@case
 def concurrent_kafkajs_stores_twice(cluster):
     """P12. Eight idempotent producers each have 12 calls of send() under way, of one record for one partition. A
     leader is killed. No call is repeated. In the control each has one call under way, and the leader is killed too."""

@@ -233,3 +233,12 @@ fn after_a_request_has_failed_for_good_its_records_may_come_again_with_more() {
         }
     }
 }
+
+#[test]
+fn a_retry_of_another_length_fails_for_good_too() {
+    let mut cluster = Cluster::new(2);
+    let [lost, new] = [(); 2].map(|()| cluster.connect(0));
+    assert_eq!(offsets_of(&mut cluster, lost, [letters(0, "kx"), letters(0, "l")]), [0, 0]);
+    let answers = write_batches(&mut cluster, new, (0..).zip([letters(0, "k"), letters(0, "lx")]));
+    assert_eq!(answers.unwrap(), [(ErrorCode::UnknownServerError.code(), -1); 2]);
+}
