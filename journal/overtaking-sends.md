@@ -16,6 +16,9 @@ Release 0.4.0 remembered the first and refused its equal for good, which [refuse
 We had turned the last down, because each needless retry [lost records without keys](bugs/reminder-makes-kafkajs-lose-records.md). A retry at a gateway loses nothing. It is still kept to requests for one partition, or whose records all have keys, since those are dealt out as before.
 The refusal is NOT_ENOUGH_REPLICAS, and ends 5 s after the first, while KafkaJS's five retries last at least 7.4 s. A connection that was told that the stored batch's request failed for good does not wait (`api/src/data/rewinds.rs`).
 
+At first any client with KafkaJS's bytes was refused so. Sarama 1.45 with its own id and a time-out of 30 s then stored a record out of order, in both cases of [named-sarama-stores-twice](bugs/named-sarama-stores-twice.md).
+Now the client must also have asked for metadata as KafkaJS does, which brokers tell each other from cluster version 13.
+
 ## Measured
 
 One run each, with the gateway:

@@ -39,7 +39,7 @@ const MISROUTED_MAY_STAY: Duration = Duration::from_secs(1);
 /// Of a request and its answer together. Below this, building the answer takes about a millisecond at most.
 const LARGE_ANSWER_BYTES: usize = 32 << 10;
 /// A correlation id that KafkaJS gives no request, and no body.
-const ANSWER_TO_NOTHING: &[u8] = &(-1_i32).to_be_bytes();
+pub const ANSWER_TO_NOTHING: &[u8] = &(-1_i32).to_be_bytes();
 /// Kafka's name for the user of a client that does not authenticate.
 pub(crate) const ANONYMOUS: &str = "ANONYMOUS";
 

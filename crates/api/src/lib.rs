@@ -65,7 +65,7 @@ use crate::security::{Lease, Logins, Rights};
 use crate::shares::Shares;
 use crate::transactions::{OffsetPermits, Passage, Transactions};
 
-pub use connections::{ConnectionId, Origin};
+pub use connections::{ANSWER_TO_NOTHING, ConnectionId, Origin};
 pub use data::{Borrower, FromBorrower, Recompression, ThreadTimes, ToBorrower};
 pub use request::{Expected, Request, Seat};
 pub use security::{AuditProgress, CheckedPassword, PasswordCheck, Passwords, Policy};

@@ -232,6 +232,11 @@ impl ClientProfile {
         self.may_split_sends() && !self.is_sarama
     }
 
+    /// It sends a refused batch again as it was. Sarama, which may write the same bytes but asks for metadata otherwise, would reorder its records.
+    pub fn bears_refusals_in_sequence(self) -> bool {
+        self.was_shown_a_gateway
+    }
+
     /// Whether a Metadata request of this version may be the one before such a retry.
     pub fn may_precede_split_retry(version: i16) -> bool {
         version == METADATA_OF_KAFKAJS

@@ -184,7 +184,9 @@ impl Produce {
             self.refuse_as_misdirected();
         }
         // Otherwise its retry would deal the records out anew, after some were stored.
-        let bears_a_retry = self.entries.len() == 1 || self.batches().all(|(.., it)| it.all_keyed);
+        let is_dealt_alike = self.entries.len() == 1 || self.batches().all(|(.., it)| it.all_keyed);
+        let bears_a_retry =
+            is_dealt_alike && api.connections.profile(connection).bears_refusals_in_sequence();
         let while_awaited = bears_a_retry.then_some(SequenceHint::MayOvertake { is_wide: shown.is_some() });
         let rewinds = api.connections.profile(connection).may_rewind_sequences();
         let notes = api.connections.notes(connection).filter(|_| rewinds);

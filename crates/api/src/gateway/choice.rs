@@ -33,9 +33,10 @@ impl Gateway {
         {
             return None;
         }
+        connections.note_shown_a_gateway(to.connection);
         let mut leaders = FxHashSet::default();
         topics.for_each(|topic| topic.partitions.peek_at_each(|_, it| leaders.extend(it.leader)));
-        let (host, client_id) = name_of(to.connection, connections).filter(|_| leaders.len() > 1)?;
+        let (host, client_id) = name_of(to.connection, connections)?;
         let usable = leaders.iter().filter_map(|&id| image.broker(id)).filter(|it| serves(it, to.listener));
         let best = usable.max_by_key(|broker| {
             let id = broker.id();
@@ -52,6 +53,6 @@ impl Gateway {
         })?;
         let end = FarEnd { broker: best.id(), tunnel: 0, is_around: false };
         self.post.push_back((end, TunnelMessage::Shown(host, client_id)));
-        Some(end.broker)
+        Some(end.broker).filter(|_| leaders.len() > 1)
     }
 }

@@ -206,6 +206,7 @@ fn a_send_does_not_take_the_sequence_of_one_that_may_be_repeated_until_that_has_
     for (is_passed_on, is_repeated) in [(false, true), (false, false), (true, true), (true, false)] {
         let mut cluster = Cluster::new(1).upgraded();
         let [lost, new] = [(); 2].map(|()| cluster.connect(usize::from(is_passed_on)));
+        assert!(gets_metadata(&mut cluster, new));
         let mut send = |client, first, values, then_ms| {
             let answers = write_batches(&mut cluster, client, [(0, letters(first, values))]);
             cluster.wait(then_ms);

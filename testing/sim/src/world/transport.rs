@@ -110,9 +110,10 @@ impl Transport for Queues {
         }
     }
 
-    /// A probe's byte belongs to a length, which no frame has here. A segment of its own stands for it.
+    /// A probe's byte belongs to a length, which no frame has here. A segment of its own stands for it, and for KafkaJS's whole frame.
     fn send(&mut self, frame: Frame) {
-        self.unwritten.extend(Some(frame.to_bytes()).filter(|reply| !reply.is_empty()));
+        let is_answer = |reply: &Bytes| !reply.is_empty() && reply != shoal_api::ANSWER_TO_NOTHING;
+        self.unwritten.extend(Some(frame.to_bytes()).filter(is_answer));
     }
 
     fn send_own_answer(&mut self, frame: Frame) {
