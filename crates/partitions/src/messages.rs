@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use shoal_base::{
-    BrokerId, LeaderEpoch, Marker, Moment, NewBatch, Now, Offset, PartitionId, Query, Ruling, Sequence,
-    Traces, TransactionMessage,
+    BrokerId, LeaderEpoch, Marker, NewBatch, Now, Offset, PartitionId, Query, Ruling, Sequence, Traces,
+    TransactionMessage,
 };
 use shoal_kafka_codec::ErrorCode;
 use shoal_replication::{Notice, SequenceHint, Waiter};
@@ -21,6 +21,16 @@ const _: () = {
 /// Chosen by the driver, and never used twice. A later connection has a higher one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ConnectionId(pub u64);
+
+impl ConnectionId {
+    /// From here on they are not the driver's, and each stands for a client's connection to another broker.
+    pub const FIRST_TUNNEL: Self = Self(1 << 63);
+
+    #[inline]
+    pub fn is_tunnel(self) -> bool {
+        self >= Self::FIRST_TUNNEL
+    }
+}
 
 pub enum Message {
     /// It ends in one [`Reply::Rejected`] or one [`Notice::Written`], within a few seconds or its time-out.
@@ -141,7 +151,8 @@ pub struct Transaction {
 #[derive(Clone, Copy)]
 pub struct ExplicitFlow {
     pub connection: ConnectionId,
-    pub opened: Moment,
+    /// When its client connected, in microseconds of this broker's clock. A tunnel's may have done so before that began.
+    pub opened: i64,
     /// The client may abort with a write in doubt and keep its epoch, so some of its retries must wait.
     pub may_reuse_sequences: bool,
     pub after_abort: AfterAbort,

@@ -9,10 +9,10 @@ from threading import Event
 
 from shoal_rig.shell import until
 from support.paths import NODE, PROGRAMS
-from support.placement import lay_out, lead
+from support.placement import lay_out, lead, shown_leader
 from support.proxy import DOOR, LOSE_ANSWER, LOSE_REQUEST, Proxy, once, spawn
 from support.requests import PRODUCE
-from support.rig import case, host
+from support.rig import FAULT, case, host
 
 
 def producer(**settings):
@@ -36,8 +36,11 @@ def single(word):
 
 
 def histories(cluster, library):
-    """For each history: its title, and how many confirmed records are lost, and stored twice. Each strikes at broker 1."""
+    """For each history: its title, and how many confirmed records are lost, and stored twice. Each strikes at broker 1,
+    which leads partition 0, and is the client's gateway if it has one."""
     proxy = Proxy(cluster)
+    lay_out(cluster, "sample", *(spread := [[1, 2, 3], [2, 3, 1], [3, 1, 2]]))
+    names = (it for it in map("t{}".format, range(999)) if shown_leader(2, "sample", it, DOOR) == 1)
 
     def move(topic):
         lead(cluster, [2, 1, 3], topic)
@@ -71,8 +74,8 @@ def histories(cluster, library):
         "two sends, a lost answer, the second hangs": (idempotent, single, two, move_and_delay_the_next),
         "a leader crashes": ({}, placed, [placed("late")], crash),
     }
-    for number, (title, (settings, early, sends, fault)) in enumerate(table.items()):
-        lay_out(cluster, topic := f"t{number}", [1, 2, 3], [2, 3, 1], [3, 1, 2])
+    for title, (settings, early, sends, fault) in table.items():
+        lay_out(cluster, topic := next(names), *spread)
         send, struck = producer(name=topic, library=library, **settings), Event()
         assert (said := send(early("early"))) == ["ok"], f"{title}: {said}"
         if fault:
@@ -91,10 +94,21 @@ def harm(outcomes):
     return "; ".join(f"{title}: {lost} lost, {twice} twice" for title, lost, twice in outcomes if lost or twice)
 
 
-@case(fails=r"a leader moves: 1 lost.*in a transaction: 1 lost.*two sends.* [1-9] twice")
+@case(fails=r"^two sends, a lost answer, the second hangs: 0 lost, 1 twice$")
 def stock_kafkajs_in_exact_histories(cluster):
     """P2, P12. KafkaJS with its own retries."""
     return harm(histories(cluster, "stock"))
+
+
+@case(fails="the send was confirmed, and its record is stored 2 times")
+def keyless_record_is_stored_again_in_another_partition(cluster):
+    """P12. An idempotent KafkaJS sends one record without a key, and the answer is lost. In the control it has a key."""
+    proxy = Proxy(cluster)
+    lay_out(cluster, "t", *[[1, 2, 3]] * 2)
+    send = producer(name="t", library="stock", idempotent=True)
+    proxy.faults["t"] = once(PRODUCE, 1, lambda: LOSE_ANSWER)
+    assert send(dealt("v", 0 if FAULT else 1)[:1]) == ["ok"]
+    return (count := len(cluster.read("t"))) != 1 and f"the send was confirmed, and its record is stored {count} times"
 
 
 @case

@@ -3,6 +3,8 @@
 //!
 //! Every `acks` waits for the same thing, a write synced on every in-sync replica.
 
+mod tunnelled;
+
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::mem;
 use std::time::Duration;
@@ -27,7 +29,7 @@ use super::recompression::Target;
 use super::throttling::ProduceQuota;
 use super::timestamps;
 use crate::Api;
-use crate::connections::{ClientProfile, ConnectionId, Connections, Reason, Responder};
+use crate::connections::{ClientProfile, ConnectionId, Connections, PRODUCE_OF_KAFKAJS, Reason, Responder};
 use crate::failure::Failure;
 use crate::handler::{Call, Handler};
 use crate::request::Unparsed;
@@ -51,6 +53,8 @@ pub(crate) struct Produce {
     transactional_id: Option<SmolStr>,
     acks: i16,
     timeout: Duration,
+    /// See [`ClientProfile::has_bytes_of_kafkajs`].
+    has_bytes_of_kafkajs: bool,
     /// See [`ClientProfile::has_unsafe_signature`].
     has_unsafe_signature: bool,
     /// See [`ClientProfile::has_fragile_signature`].
@@ -102,6 +106,7 @@ impl Produce {
             transactional_id: transactional_id.map(|id| String::from_utf8_lossy(id).into()),
             acks,
             timeout: Duration::from_millis(timeout_ms.max(0) as u64),
+            has_bytes_of_kafkajs: false,
             has_unsafe_signature: false,
             has_fragile_signature: false,
             may_be_split: false,
@@ -134,6 +139,8 @@ impl Produce {
                 let stage = stage.unwrap_or_else(Stage::Failed);
                 let batch = if let Stage::Checked(it) = &stage { Some(it.batch.header()) } else { None };
                 let sequence = batch.and_then(BatchHeader::sequence);
+                request.has_bytes_of_kafkajs |=
+                    header.version == PRODUCE_OF_KAFKAJS && ClientProfile::has_bytes_of_kafkajs(records);
                 request.has_unsafe_signature |= batch.is_some_and(|it| {
                     ClientProfile::has_unsafe_signature(header.version, request.timeout, it)
                 });
@@ -158,17 +165,34 @@ impl Produce {
     }
 
     /// KafkaJS takes one partition's refusal for that of all, so none is stored if one has moved.
-    fn review_split(&mut self, connection: ConnectionId, replicas: &ReplicaHandle, api: &mut Api) {
+    fn review_split(
+        &mut self,
+        now: Moment,
+        connection: ConnectionId,
+        replicas: &ReplicaHandle,
+        api: &mut Api,
+    ) {
         let found =
             || self.entries.iter().filter_map(|it| Some((it.topic.find(replicas.image()).ok()?, it.index)));
         let written = Vec::from_iter(found().map(|(topic, _)| topic));
         let shown = api.split_sends.note_write(connection, &written, replicas.image(), &mut api.connections);
-        self.may_be_split = shown.is_some();
+        self.may_be_split = shown.is_some() && replicas.image().version < crate::gateway::SINCE;
         let mut ids = found().filter_map(|(topic, index)| topics::partition_of(topic, index).ok());
         if self.may_be_split && ids.any(|id| replicas.leading(id).is_err()) {
             self.refuse_as_misdirected();
         }
-        self.entries.iter_mut().for_each(|entry| entry.guessed = shown.unwrap_or(SequenceHint::None));
+        // Otherwise its retry would deal the records out anew, after some were stored.
+        let is_dealt_alike = self.entries.len() == 1 || self.batches().all(|(.., it)| it.all_keyed);
+        let bears_a_retry =
+            is_dealt_alike && api.connections.profile(connection).bears_refusals_in_sequence();
+        let while_awaited = bears_a_retry.then_some(SequenceHint::MayOvertake { is_wide: shown.is_some() });
+        let rewinds = api.connections.profile(connection).may_rewind_sequences();
+        let notes = api.connections.notes(connection).filter(|_| rewinds);
+        for entry in &mut self.entries {
+            let id = entry.topic.find(replicas.image()).and_then(|it| topics::partition_of(it, entry.index));
+            let hint = || notes.as_ref()?.rewinds.hint(now, id.ok()?, entry.sequence?, while_awaited);
+            entry.guessed = hint().or(shown).unwrap_or(SequenceHint::None);
+        }
     }
 
     fn nudge(&mut self, connection: ConnectionId, image: &Image, api: &mut Api) {
@@ -239,7 +263,10 @@ impl Handler for Produce {
         api.pace.note_request(to.connection);
         self.quota = ProduceQuota::find(&api.connections, to.connection, self.write_timeout()).map(Box::new);
         if self.may_be_split {
-            self.review_split(to.connection, replicas, api);
+            self.review_split(now.at, to.connection, replicas, api);
+        }
+        if self.is_for_a_gateway(api, &to, replicas) {
+            return self.pass_on(api, Call { now, replicas, to });
         }
         if api.producer_nudges.is_in_a_round(now.at) {
             self.nudge(to.connection, replicas.image(), api);
@@ -441,7 +468,7 @@ impl Entry {
         let client = connections.profile(to.connection);
         let explicit = (to.header.version < IMPLICIT_FLOW).then(|| ExplicitFlow {
             connection: to.connection,
-            opened: connections.fence(to.connection).map_or(Moment::START, |it| it.opened.at),
+            opened: connections.notes(to.connection).map_or(0, |it| it.opened),
             may_reuse_sequences: client.may_reuse_sequences(),
             after_abort: client.after_abort(to.header.version, has_fragile_signature),
             retries_in_rounds: client.retries_in_rounds(),
@@ -691,6 +718,12 @@ impl Produce {
             }
         }
         let connections = &mut api.connections;
+        if self.has_unsafe_signature
+            && let Some(notes) = connections.notes(to.connection)
+        {
+            let batches = self.entries.iter().filter_map(|it| Some((it.id?, it.sequence?, it.error())));
+            notes.rewinds.note(now.at, errors().any(|it| !it.is_retriable()), batches);
+        }
         if refused > 0 && self.transactional_id.is_some() {
             self.note_owed(now, &to, connections, replicas);
         }
@@ -702,12 +735,8 @@ impl Produce {
         } else if self.acks != 0 {
             let frame = self.encode(now, &to, replicas);
             connections.reply(to, frame);
-        } else if refused > 0 {
-            // The only way to make a producer that reads no replies ask for metadata.
-            connections.close(to.connection, Reason::UnacknowledgedWriteFailed);
-            connections.reply(to, Frame::default());
         } else {
-            connections.reply(to, Frame::default());
+            connections.end_unawaited_write(to, refused > 0);
         }
     }
 
