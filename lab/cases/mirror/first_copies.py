@@ -1,10 +1,7 @@
 """The source is lost amid the first copy of a topic that is older than the last cut."""
 
-import os
-
-from confluent_kafka import Producer
-from shoal_rig.shell import until
 from support.commands import addresses, do
+from support.first_copies import fill_billing, lose_site_amid_billing
 from support.logins import as_user
 from support.rig import FAULT, case
 from support.sites import (
@@ -12,23 +9,8 @@ from support.sites import (
     sites_with_logins,
     two_sites,
 )
-from support.standbys import force, mirror, take_over
+from support.standbys import mirror, take_over
 from support.stock_clients import servers
-
-
-def fill_billing(settings):
-    writer = Producer(settings)
-    [writer.produce("billing", os.urandom(500).hex()) for _ in range(30_000)]
-    assert not writer.flush(60), "the records are not written"
-
-
-def lose_site_amid_billing(source, standby):
-    """A quota at the source makes that first copy take half a minute. The promotion must refuse, or have every record."""
-    assert until(30, lambda: standby.read("billing")), "the topic is not copied"
-    source.end(1)
-    done, count = force(standby), len(standby.read("billing"))
-    is_wrong = done.returncode == 0 and count < 30_010
-    return is_wrong and f"billing has {count} of 30010 records, but: {done.stderr.split('. Groups')[0]}"
 
 
 @case
