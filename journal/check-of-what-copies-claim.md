@@ -10,6 +10,9 @@ An independent check of [these fixes](proof-of-copies.md), by reading and on rea
 | [clone-of-the-last-release-deletes-production-objects](bugs/clone-of-the-last-release-deletes-production-objects.md), also on Btrfs | yes |
 | [backup-prunes-the-commits-that-its-cluster-has-lost](bugs/backup-prunes-the-commits-that-its-cluster-has-lost.md) | yes |
 | [user-that-is-deleted-amid-a-drill-stays-at-the-standby](bugs/user-that-is-deleted-amid-a-drill-stays-at-the-standby.md) | yes |
+| [standbys-backup-vouches-for-a-reopened-topic](bugs/standbys-backup-vouches-for-a-reopened-topic.md) | yes |
+| [deleted-topic-comes-back-after-a-takeover](bugs/deleted-topic-comes-back-after-a-takeover.md) | yes |
+| [repeated-promotion-objects-to-an-old-deletion](bugs/repeated-promotion-objects-to-an-old-deletion.md) | yes |
 | [deleted-named-topic-stops-the-backup-after-next](bugs/deleted-named-topic-stops-the-backup-after-next.md) | yes, a backup sooner |
 | [deleted-promoted-topic-stops-an-older-mirror](bugs/deleted-promoted-topic-stops-an-older-mirror.md) | no |
 
@@ -37,10 +40,7 @@ Each of these ran once.
 
 None of these was run.
 
-- After a real forced promotion of all topics, a deleted one is copied again once the source has a new topic, or once all are deleted, since `has_taken_over` then fails.
-- A standby's backup and its own standby judge only unpromoted topics, so they do not object to a reopened one, as a forced promotion does.
-- Deleting a copy marks promoted topics as `lost` for good, so a repeated forced promotion may object falsely.
 - Kafka's closed topic cannot get its configs back once the promoted one is deleted, although the guide names `reopen` for just that.
 - A backup that is killed between writing and withdrawing its manifest leaves one without objects, which a larger `--keep` counts as whole.
 - A forced leader that a standby got under 0.5.0 has left no mark, so its hole is not looked for after the upgrade.
-- Kafka as the source, and overlapping backups in an object store, were not tried.
+- Kafka as the source, overlapping backups in an object store, and failovers after a volume was remounted or a folder moved, were not tried.
