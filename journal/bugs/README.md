@@ -572,20 +572,26 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [refused-voter-cannot-stand-in](refused-voter-cannot-stand-in.md), [two-of-three-return-in-vain](two-of-three-return-in-vain.md),
   [wiped-plus-dead-stops](wiped-plus-dead-stops.md).
 
-## There was no time for these (71)
+## There was no time for these (80)
 
-- **Lost data:** [backup-prunes-the-last-copy-of-given-up-records](backup-prunes-the-last-copy-of-given-up-records.md),
-  [claim-accepts-a-garbled-copy](claim-accepts-a-garbled-copy.md), [clone-with-its-memory-is-the-original](clone-with-its-memory-is-the-original.md),
+- **Lost data:** [backup-prunes-the-commits-that-its-cluster-has-lost](backup-prunes-the-commits-that-its-cluster-has-lost.md),
+  [backup-prunes-the-last-copy-of-given-up-records](backup-prunes-the-last-copy-of-given-up-records.md),
+  [claim-accepts-a-garbled-copy](claim-accepts-a-garbled-copy.md),
+  [clone-of-the-last-release-deletes-production-objects](clone-of-the-last-release-deletes-production-objects.md),
+  [clone-with-its-memory-is-the-original](clone-with-its-memory-is-the-original.md),
   [given-up-change-undoes-a-later-one](given-up-change-undoes-a-later-one.md),
   [last-delivery-follows-another-bad-job](last-delivery-follows-another-bad-job.md),
+  [new-super-user-takes-old-topics-for-new](new-super-user-takes-old-topics-for-new.md),
   [position-without-an-epoch-skips-new-records](position-without-an-epoch-skips-new-records.md),
   [reverted-machine-stays-trusted](reverted-machine-stays-trusted.md), [rollback-unseen](rollback-unseen.md),
   [send-to-two-topics-straddles-two-gateways](send-to-two-topics-straddles-two-gateways.md),
+  [standbys-backup-vouches-for-a-reopened-topic](standbys-backup-vouches-for-a-reopened-topic.md),
   [stock-client-repeats-a-deletion-unnoticed](stock-client-repeats-a-deletion-unnoticed.md),
   [store-on-record-is-removed-all-the-same](store-on-record-is-removed-all-the-same.md), [unseen-damage-is-a-second-disk](unseen-damage-is-a-second-disk.md),
   [voters-go-back-beside-one-dead-machine](voters-go-back-beside-one-dead-machine.md).
 - **Wrong answers:** [backup-amid-a-move-raises-the-replication-factor](backup-amid-a-move-raises-the-replication-factor.md),
   [can-stop-page-says-yes-after-another-broker-has-stopped](can-stop-page-says-yes-after-another-broker-has-stopped.md),
+  [deleted-topic-comes-back-after-a-takeover](deleted-topic-comes-back-after-a-takeover.md),
   [deleted-topic-rewinds-groups-of-later-topics](deleted-topic-rewinds-groups-of-later-topics.md),
   [first-transaction-stops-a-far-standby](first-transaction-stops-a-far-standby.md),
   [forced-leader-commits-an-aborted-record](forced-leader-commits-an-aborted-record.md),
@@ -595,6 +601,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [kafka-python-lists-no-groups-of-a-broker-that-is-back](kafka-python-lists-no-groups-of-a-broker-that-is-back.md),
   [librdkafka-lists-some-groups-without-an-error](librdkafka-lists-some-groups-without-an-error.md), [new-epoch-stores-twice](new-epoch-stores-twice.md),
   [no-alert-fires-when-every-pod-is-gone](no-alert-fires-when-every-pod-is-gone.md),
+  [repeated-promotion-objects-to-an-old-deletion](repeated-promotion-objects-to-an-old-deletion.md),
   [timed-out-commit-of-librdkafka-undoes-a-later-one](timed-out-commit-of-librdkafka-undoes-a-later-one.md),
   [unmet-drill-passes-for-a-forgotten-past](unmet-drill-passes-for-a-forgotten-past.md).
 - **Crashes and hangs:** [another-applications-group-stops-cuts](another-applications-group-stops-cuts.md),
@@ -617,9 +624,12 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [static-member-and-rebalance-wait-for-each-other](static-member-and-rebalance-wait-for-each-other.md),
   [static-member-that-restarts-amid-a-handover-orphans-partitions](static-member-that-restarts-amid-a-handover-orphans-partitions.md),
   [stuck-thread-cannot-refuse](stuck-thread-cannot-refuse.md), [transactional-producer-hangs-behind-proxies](transactional-producer-hangs-behind-proxies.md).
+- **Security holes:** [user-that-is-deleted-amid-a-drill-stays-at-the-standby](user-that-is-deleted-amid-a-drill-stays-at-the-standby.md).
 - **Other broken promises:** [answered-deletion-bars-the-next](answered-deletion-bars-the-next.md), [broken-hook-stops-brokers](broken-hook-stops-brokers.md),
   [clocks-that-were-always-behind-refuse-right-timestamps](clocks-that-were-always-behind-refuse-right-timestamps.md),
   [cut-off-broker-fails-new-producers-of-franz-go](cut-off-broker-fails-new-producers-of-franz-go.md),
+  [deleted-named-topic-stops-the-backup-after-next](deleted-named-topic-stops-the-backup-after-next.md),
+  [deleted-promoted-topic-stops-an-older-mirror](deleted-promoted-topic-stops-an-older-mirror.md),
   [deleted-topic-keeps-its-room-behind-one-small-segment](deleted-topic-keeps-its-room-behind-one-small-segment.md),
   [demoted-leader-returns-beside-a-fenced-follower](demoted-leader-returns-beside-a-fenced-follower.md),
   [erasure-misses-its-deadline-among-many-logs](erasure-misses-its-deadline-among-many-logs.md),
