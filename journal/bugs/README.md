@@ -3,7 +3,7 @@
 Each has a file that tells how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. A bug's kind is (A) lost data, (B) a wrong answer,
 (C) a crash or hang, (D) a security hole, or (E) another broken promise. What is left of each is under [Known issues](../../docs/known-issues.md).
 
-## Fixed (835)
+## Fixed (840)
 
 - **Lost data:** [a-seed-outvotes-a-survivor](a-seed-outvotes-a-survivor.md), [abandoned-request](abandoned-request.md),
   [another-kafka-brokers-retention-empties-the-copy](another-kafka-brokers-retention-empties-the-copy.md),
@@ -15,12 +15,13 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [backup-of-a-standby-takes-the-unsafe-commit](backup-of-a-standby-takes-the-unsafe-commit.md),
   [backup-overlooks-a-compacted-topics-loss](backup-overlooks-a-compacted-topics-loss.md),
   [backup-overlooks-a-lost-partition](backup-overlooks-a-lost-partition.md), [backup-overlooks-a-lost-topic](backup-overlooks-a-lost-topic.md),
-  [backup-prunes-the-last-copy-of-given-up-records](backup-prunes-the-last-copy-of-given-up-records.md),
   [bad-job-takes-its-neighbours-along](bad-job-takes-its-neighbours-along.md),
+  [bad-job-takes-other-leaders-jobs-along](bad-job-takes-other-leaders-jobs-along.md),
   [bare-retention-deletes-without-a-question](bare-retention-deletes-without-a-question.md),
   [batch-behind-a-reused-sequence-confirms-it](batch-behind-a-reused-sequence-confirms-it.md),
   [claim-of-a-moved-store-forgets-what-is-to-be-set-aside](claim-of-a-moved-store-forgets-what-is-to-be-set-aside.md),
-  [clock-set-back-and-forth](clock-set-back-and-forth.md), [clocks-reset-apart](clocks-reset-apart.md), [clocks-wrong-together](clocks-wrong-together.md),
+  [clean-restarts-give-up-jobs-of-several-leaders](clean-restarts-give-up-jobs-of-several-leaders.md), [clock-set-back-and-forth](clock-set-back-and-forth.md),
+  [clocks-reset-apart](clocks-reset-apart.md), [clocks-wrong-together](clocks-wrong-together.md),
   [clone-from-before-the-upgrade-deletes-production-objects](clone-from-before-the-upgrade-deletes-production-objects.md),
   [clone-on-the-same-machines-deletes-production-objects](clone-on-the-same-machines-deletes-production-objects.md),
   [closed-file-hides-a-failed-write](closed-file-hides-a-failed-write.md),
@@ -59,10 +60,13 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [given-up-deletion-beside-a-held-creation](given-up-deletion-beside-a-held-creation.md), [given-up-group-deletion](given-up-group-deletion.md),
   [given-up-reset-of-a-share-group-undoes-a-later-one](given-up-reset-of-a-share-group-undoes-a-later-one.md),
   [group-that-moves-without-a-mirror-loses-its-place](group-that-moves-without-a-mirror-loses-its-place.md), [healthy-from-the-past](healthy-from-the-past.md),
+  [join-through-a-balancer-forks-the-cluster](join-through-a-balancer-forks-the-cluster.md),
   [kafka-without-topic-ids-is-promoted-empty](kafka-without-topic-ids-is-promoted-empty.md),
+  [kafkajs-loses-records-in-a-rolling-restart](kafkajs-loses-records-in-a-rolling-restart.md), [kafkajs-skips-records](kafkajs-skips-records.md),
   [kafkajs-with-new-connections-loses-records](kafkajs-with-new-connections-loses-records.md),
-  [keep-deletes-the-newer-of-two-backups](keep-deletes-the-newer-of-two-backups.md), [killed-in-recovery](killed-in-recovery.md),
-  [lagging-follower-of-kafka-hides-confirmed-output](lagging-follower-of-kafka-hides-confirmed-output.md),
+  [kafkajs-with-saramas-time-out-commits-a-part](kafkajs-with-saramas-time-out-commits-a-part.md),
+  [keep-deletes-the-newer-of-two-backups](keep-deletes-the-newer-of-two-backups.md), [keyless-kafkajs-loses-records](keyless-kafkajs-loses-records.md),
+  [killed-in-recovery](killed-in-recovery.md), [lagging-follower-of-kafka-hides-confirmed-output](lagging-follower-of-kafka-hides-confirmed-output.md),
   [last-count-of-frames-is-lost](last-count-of-frames-is-lost.md), [last-decision-goes-unseen](last-decision-goes-unseen.md),
   [last-releases-tool-promotes-past-the-safe-commit](last-releases-tool-promotes-past-the-safe-commit.md),
   [last-second-cut-without-alarm](last-second-cut-without-alarm.md), [last-write-damaged](last-write-damaged.md),
@@ -120,6 +124,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [reminder-makes-kafkajs-lose-records](reminder-makes-kafkajs-lose-records.md),
   [repeated-command-shortens-a-later-retention](repeated-command-shortens-a-later-retention.md),
   [replaced-copy-serves-an-aborted-record](replaced-copy-serves-an-aborted-record.md),
+  [restart-ages-records-after-an-unsteady-clock](restart-ages-records-after-an-unsteady-clock.md),
   [restart-ends-doubt-of-leap-forward](restart-ends-doubt-of-leap-forward.md),
   [restore-drops-a-released-groups-commit](restore-drops-a-released-groups-commit.md), [restore-drops-held-input](restore-drops-held-input.md),
   [restore-in-place-keeps-a-commit-past-the-end](restore-in-place-keeps-a-commit-past-the-end.md),
@@ -160,15 +165,14 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [undated-beside-old](undated-beside-old.md), [unlisted-topic-passes-for-deleted](unlisted-topic-passes-for-deleted.md),
   [uploaded-records-are-given-up](uploaded-records-are-given-up.md),
   [user-who-may-not-read-a-queue-has-its-records-given-up](user-who-may-not-read-a-queue-has-its-records-given-up.md),
-  [waiting-dead-letters-are-dropped](waiting-dead-letters-are-dropped.md), [yield-to-a-blank-copy](yield-to-a-blank-copy.md),
-  [zero-hours-empty-topics-amid-an-upgrade](zero-hours-empty-topics-amid-an-upgrade.md),
+  [waiting-dead-letters-are-dropped](waiting-dead-letters-are-dropped.md), [wide-split-sends-still-lose-records](wide-split-sends-still-lose-records.md),
+  [yield-to-a-blank-copy](yield-to-a-blank-copy.md), [zero-hours-empty-topics-amid-an-upgrade](zero-hours-empty-topics-amid-an-upgrade.md),
   [zero-hours-of-retention-are-set-without-a-question](zero-hours-of-retention-are-set-without-a-question.md), [zeroed-journal](zeroed-journal.md).
 - **Wrong answers:** [abort-of-a-committed-transaction-succeeds](abort-of-a-committed-transaction-succeeds.md),
   [aborted-offsets-count-over-an-open-socket](aborted-offsets-count-over-an-open-socket.md),
   [adoption-after-a-purge-revives-aborted-records](adoption-after-a-purge-revives-aborted-records.md),
   [alarm-before-the-next-read](alarm-before-the-next-read.md),
   [another-brokers-fast-clock-refuses-certificates](another-brokers-fast-clock-refuses-certificates.md),
-  [backup-amid-a-move-raises-the-replication-factor](backup-amid-a-move-raises-the-replication-factor.md),
   [backup-of-a-standby-hides-its-flaw](backup-of-a-standby-hides-its-flaw.md),
   [backup-of-a-standby-may-tear-a-transaction](backup-of-a-standby-may-tear-a-transaction.md),
   [backup-of-an-unsure-standby-only-warns](backup-of-an-unsure-standby-only-warns.md), [bad-certificate-yet-healthy](bad-certificate-yet-healthy.md),
@@ -203,7 +207,6 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [false-loss-alarms](false-loss-alarms.md), [false-truncation](false-truncation.md),
   [first-copy-of-a-compacted-topic-tears-a-transaction](first-copy-of-a-compacted-topic-tears-a-transaction.md),
   [first-cut-comes-before-an-old-copy-is-compared](first-cut-comes-before-an-old-copy-is-compared.md),
-  [first-transaction-stops-a-far-standby](first-transaction-stops-a-far-standby.md),
   [first-write-is-judged-by-an-unchecked-clock](first-write-is-judged-by-an-unchecked-clock.md), [floor-in-a-gap](floor-in-a-gap.md),
   [follow-from-too-early](follow-from-too-early.md), [follow-new-partition](follow-new-partition.md),
   [follower-keeps-a-commit-that-it-has-cut-off](follower-keeps-a-commit-that-it-has-cut-off.md),
@@ -215,12 +218,12 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [greatest-time-gone](greatest-time-gone.md), [greatest-time-names-a-record-with-another-time](greatest-time-names-a-record-with-another-time.md),
   [group-hides-refusal](group-hides-refusal.md), [group-stuck-before-its-first-commit](group-stuck-before-its-first-commit.md),
   [groups-vanish-while-moving](groups-vanish-while-moving.md), [growth-of-two-topics-is-called-invalid](growth-of-two-topics-is-called-invalid.md),
-  [healthy-while-no-write-is-taken](healthy-while-no-write-is-taken.md),
+  [half-keyed-kafkajs-stores-twice](half-keyed-kafkajs-stores-twice.md), [healthy-while-no-write-is-taken](healthy-while-no-write-is-taken.md),
   [held-commit-drops-a-later-transactions-offsets](held-commit-drops-a-later-transactions-offsets.md), [hidden-topic-expels](hidden-topic-expels.md),
   [idle-share-group-skips-new-records](idle-share-group-skips-new-records.md), [inquest-decides-on-a-guess](inquest-decides-on-a-guess.md),
   [joins-another-cluster](joins-another-cluster.md), [json-mangles-bytes](json-mangles-bytes.md),
   [kafka-go-lists-some-groups-without-an-error](kafka-go-lists-some-groups-without-an-error.md),
-  [kafkas-older-markers-are-tied-by-clocks](kafkas-older-markers-are-tied-by-clocks.md), [keyless-kafkajs-stores-twice](keyless-kafkajs-stores-twice.md),
+  [kafkas-older-markers-are-tied-by-clocks](kafkas-older-markers-are-tied-by-clocks.md),
   [lag-leaves-out-an-added-partition](lag-leaves-out-an-added-partition.md),
   [lagging-follower-of-kafka-loses-a-confirmed-offset](lagging-follower-of-kafka-loses-a-confirmed-offset.md),
   [lagging-follower-of-kafka-tears-a-transaction](lagging-follower-of-kafka-tears-a-transaction.md), [large-apply-fences-itself](large-apply-fences-itself.md),
@@ -232,8 +235,10 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [late-writes-outlast-their-leader](late-writes-outlast-their-leader.md),
   [leader-without-the-listener-is-described](leader-without-the-listener-is-described.md), [lease-outlasts-a-suspension](lease-outlasts-a-suspension.md),
   [librdkafkas-aborted-write-joins-the-next-transaction](librdkafkas-aborted-write-joins-the-next-transaction.md), [long-key-refused](long-key-refused.md),
-  [loss-alarm-comes-after-the-disk-is-well](loss-alarm-comes-after-the-disk-is-well.md), [lost-assignment](lost-assignment.md),
-  [lost-file-shows-a-hidden-batch](lost-file-shows-a-hidden-batch.md), [made-up-tombstone-tears-a-transaction](made-up-tombstone-tears-a-transaction.md),
+  [loss-alarm-comes-after-the-disk-is-well](loss-alarm-comes-after-the-disk-is-well.md),
+  [losses-read-calls-sound-records-damaged](losses-read-calls-sound-records-damaged.md), [lost-assignment](lost-assignment.md),
+  [lost-file-shows-a-hidden-batch](lost-file-shows-a-hidden-batch.md), [lost-refusal-lets-kafkajs-store-twice](lost-refusal-lets-kafkajs-store-twice.md),
+  [made-up-tombstone-tears-a-transaction](made-up-tombstone-tears-a-transaction.md),
   [maintenance-gives-leave-that-it-should-refuse](maintenance-gives-leave-that-it-should-refuse.md),
   [mirror-drops-share-groups-in-silence](mirror-drops-share-groups-in-silence.md),
   [mirror-joins-two-histories-of-a-compacted-topic](mirror-joins-two-histories-of-a-compacted-topic.md),
@@ -268,8 +273,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [regrown-partition-inherits-a-commit](regrown-partition-inherits-a-commit.md), [removed-file-raises-alarm](removed-file-raises-alarm.md),
   [reopened-topic-passes-for-copied](reopened-topic-passes-for-copied.md),
   [repeated-forced-promotion-forgets-its-doubts](repeated-forced-promotion-forgets-its-doubts.md),
-  [replay-revives-aborted-records](replay-revives-aborted-records.md), [restart-forgets-damage](restart-forgets-damage.md),
-  [restore-claims-an-earlier-backups-commits](restore-claims-an-earlier-backups-commits.md),
+  [replay-revives-aborted-records](replay-revives-aborted-records.md), [reset-at-a-late-coordinator-is-cut-back](reset-at-a-late-coordinator-is-cut-back.md),
+  [restart-forgets-damage](restart-forgets-damage.md), [restore-claims-an-earlier-backups-commits](restore-claims-an-earlier-backups-commits.md),
   [restore-claims-records-that-it-has-not-restored](restore-claims-records-that-it-has-not-restored.md),
   [restore-in-place-commits-an-aborted-transaction](restore-in-place-commits-an-aborted-transaction.md),
   [restore-strands-consumers](restore-strands-consumers.md), [retry-with-another-header-is-stored-twice](retry-with-another-header-is-stored-twice.md),
@@ -300,9 +305,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
 - **Crashes and hangs:** [a-damaged-count-ends-a-range](a-damaged-count-ends-a-range.md),
   [abort-after-a-lost-request-ends-librdkafka](abort-after-a-lost-request-ends-librdkafka.md),
   [abort-of-librdkafka-stalls-the-next-transaction](abort-of-librdkafka-stalls-the-next-transaction.md),
-  [another-applications-group-stops-cuts](another-applications-group-stops-cuts.md), [arrival-cannot-reach-leader](arrival-cannot-reach-leader.md),
-  [assignments-pass-the-limit-of-groups](assignments-pass-the-limit-of-groups.md), [backlog-becomes-a-storm-of-retries](backlog-becomes-a-storm-of-retries.md),
-  [backup-never-ends-while-topics-are-deleted](backup-never-ends-while-topics-are-deleted.md),
+  [arrival-cannot-reach-leader](arrival-cannot-reach-leader.md), [assignments-pass-the-limit-of-groups](assignments-pass-the-limit-of-groups.md),
+  [backlog-becomes-a-storm-of-retries](backlog-becomes-a-storm-of-retries.md),
   [bad-sector-ends-a-broker-after-every-start](bad-sector-ends-a-broker-after-every-start.md), [batch-outlasts-link](batch-outlasts-link.md),
   [blocked-log](blocked-log.md), [busy-partition-hides-a-quiet-ones-end](busy-partition-hides-a-quiet-ones-end.md),
   [clean-stop-lists-no-brokers](clean-stop-lists-no-brokers.md), [colliding-producer-ids](colliding-producer-ids.md),
@@ -315,11 +319,11 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [damaged-leader-yields-in-vain](damaged-leader-yields-in-vain.md),
   [dashboard-ends-a-broker-at-its-limit-on-tasks](dashboard-ends-a-broker-at-its-limit-on-tasks.md),
   [dead-member-outlives-moves](dead-member-outlives-moves.md), [delay-finer-than-the-clock](delay-finer-than-the-clock.md),
-  [deleted-topic-stops-a-group-after-the-move](deleted-topic-stops-a-group-after-the-move.md),
   [deleted-topic-stops-all-compaction](deleted-topic-stops-all-compaction.md), [deletion-on-full-disk-hangs](deletion-on-full-disk-hangs.md),
   [demoted-while-moving](demoted-while-moving.md), [deposed-leader-awaits-an-answer](deposed-leader-awaits-an-answer.md),
   [drain-of-a-live-broker-never-ends](drain-of-a-live-broker-never-ends.md), [drain-waits-for-ever](drain-waits-for-ever.md),
-  [emptied-batch-makes-old-kafka-python-throw](emptied-batch-makes-old-kafka-python-throw.md), [far-admin-row-times-out](far-admin-row-times-out.md),
+  [emptied-batch-makes-old-kafka-python-throw](emptied-batch-makes-old-kafka-python-throw.md),
+  [explicit-franz-go-waits-after-each-abort](explicit-franz-go-waits-after-each-abort.md), [far-admin-row-times-out](far-admin-row-times-out.md),
   [few-files](few-files.md), [folder-object-stops-all-emptying](folder-object-stops-all-emptying.md), [follow-after-grow](follow-after-grow.md),
   [follow-recreated](follow-recreated.md), [follower-strands-a-consumer-of-uploaded-records](follower-strands-a-consumer-of-uploaded-records.md),
   [forced-leader-at-a-standby-bars-its-promotion](forced-leader-at-a-standby-bars-its-promotion.md),
@@ -335,9 +339,11 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [idle-voters-cannot-elect](idle-voters-cannot-elect.md), [interface-made-anew](interface-made-anew.md),
   [kafka-3-on-zookeeper-cannot-be-mirrored](kafka-3-on-zookeeper-cannot-be-mirrored.md),
   [kafka-go-stops-at-emptied-batches](kafka-go-stops-at-emptied-batches.md),
+  [kafkajs-cannot-commit-after-its-second-reconnection](kafkajs-cannot-commit-after-its-second-reconnection.md),
   [kafkajs-cannot-read-a-whole-partition-without-a-controller](kafkajs-cannot-read-a-whole-partition-without-a-controller.md),
   [kafkajs-is-shut-out-without-a-controller](kafkajs-is-shut-out-without-a-controller.md),
   [kafkajs-stops-at-emptied-batches](kafkajs-stops-at-emptied-batches.md), [kafkajs-stops-reading-after-a-cut](kafkajs-stops-reading-after-a-cut.md),
+  [kafkajs-with-repeated-records-stands-still](kafkajs-with-repeated-records-stands-still.md),
   [killed-follower-strands-kafkajs](killed-follower-strands-kafkajs.md), [large-poll-is-never-acknowledged](large-poll-is-never-acknowledged.md),
   [last-records-wait-for-each-open-transaction](last-records-wait-for-each-open-transaction.md),
   [late-heartbeat-undoes-a-later-subscription](late-heartbeat-undoes-a-later-subscription.md),
@@ -347,7 +353,6 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [lone-successor-stalls-java-consumer](lone-successor-stalls-java-consumer.md), [lone-survivor-cannot-use-its-deed](lone-survivor-cannot-use-its-deed.md),
   [lying-peer-panics](lying-peer-panics.md), [many-acls-slow-restart](many-acls-slow-restart.md),
   [many-batches-of-one-producer](many-batches-of-one-producer.md), [many-groups-freeze-the-health-checks](many-groups-freeze-the-health-checks.md),
-  [many-producers-stop-a-standbys-cuts](many-producers-stop-a-standbys-cuts.md), [many-topics-put-off-the-first-cut](many-topics-put-off-the-first-cut.md),
   [mirror-stops-at-replaced-transactions](mirror-stops-at-replaced-transactions.md), [move-to-full-disk](move-to-full-disk.md),
   [moved-cluster-never-uploads-to-a-store-with-hiccups](moved-cluster-never-uploads-to-a-store-with-hiccups.md), [moving-leader-stays](moving-leader-stays.md),
   [name-stays-held-after-its-broker-is-back](name-stays-held-after-its-broker-is-back.md),
@@ -358,6 +363,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [no-controller-unexplained](no-controller-unexplained.md), [no-start-without-room](no-start-without-room.md), [nobody-fences](nobody-fences.md),
   [nobody-freezes](nobody-freezes.md), [odd-answer-to-a-deletion-ends-brokers](odd-answer-to-a-deletion-ends-brokers.md),
   [odd-session-hangs-broker](odd-session-hangs-broker.md), [old-broker-answers-a-detour](old-broker-answers-a-detour.md),
+  [older-sarama-fails-its-transaction-after-an-abort](older-sarama-fails-its-transaction-after-an-abort.md),
   [one-cut-link-holds-readers-past-the-time-out](one-cut-link-holds-readers-past-the-time-out.md),
   [one-cut-link-stops-dead-letters](one-cut-link-stops-dead-letters.md),
   [one-offset-delete-stalls-the-coordinator](one-offset-delete-stalls-the-coordinator.md),
@@ -373,12 +379,9 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [reopened-transaction-stops-every-reader](reopened-transaction-stops-every-reader.md), [reset-handshake](reset-handshake.md),
   [restart-fails-the-transaction-after-an-abort](restart-fails-the-transaction-after-an-abort.md),
   [restarted-broker-is-never-linked](restarted-broker-is-never-linked.md), [resting-follower-keeps-writes-waiting](resting-follower-keeps-writes-waiting.md),
-  [restore-cannot-go-on-beside-a-topic-that-it-let-be-made](restore-cannot-go-on-beside-a-topic-that-it-let-be-made.md),
-  [restore-of-a-tiered-topic-fills-the-disks](restore-of-a-tiered-topic-fills-the-disks.md), [retention-starves-compaction](retention-starves-compaction.md),
-  [retry-after-an-earlier-abort-is-refused](retry-after-an-earlier-abort-is-refused.md),
+  [retention-starves-compaction](retention-starves-compaction.md), [retry-after-an-earlier-abort-is-refused](retry-after-an-earlier-abort-is-refused.md),
   [returning-leader-refuses-every-batch](returning-leader-refuses-every-batch.md), [routers-address](routers-address.md),
   [seek-of-last-records-fails-beside-retention](seek-of-last-records-fails-beside-retention.md),
-  [share-group-with-an-old-name-stops-a-restore](share-group-with-an-old-name-stops-a-restore.md),
   [short-key-lets-a-stranger-end-the-broker](short-key-lets-a-stranger-end-the-broker.md),
   [single-copy-stalls-behind-a-deletion](single-copy-stalls-behind-a-deletion.md),
   [single-copy-stalls-while-the-source-deletes](single-copy-stalls-while-the-source-deletes.md), [skip-never-fills](skip-never-fills.md),
@@ -389,6 +392,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [sync-while-loading](sync-while-loading.md), [thread-limit-ends-the-broker](thread-limit-ends-the-broker.md),
   [tiering-begins-while-the-store-is-away](tiering-begins-while-the-store-is-away.md),
   [two-cut-off-brokers-keep-their-producers](two-cut-off-brokers-keep-their-producers.md),
+  [uncommitted-kafkajs-keeps-a-dead-follower](uncommitted-kafkajs-keeps-a-dead-follower.md),
   [unfitting-patches-raise-no-alarm](unfitting-patches-raise-no-alarm.md), [unheard-partition-stays-taken](unheard-partition-stays-taken.md),
   [unreadable-checkpoint-copy](unreadable-checkpoint-copy.md), [unreadable-unused-block](unreadable-unused-block.md),
   [unvouched-leader-stays](unvouched-leader-stays.md), [upgrade-locks-groups-out](upgrade-locks-groups-out.md),
@@ -507,7 +511,6 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [repeated-promotion-leaves-the-source-open](repeated-promotion-leaves-the-source-open.md),
   [replay-of-mixed-batches-takes-twice-the-memory](replay-of-mixed-batches-takes-twice-the-memory.md),
   [restarted-lone-leader-hides-more](restarted-lone-leader-hides-more.md), [restarts-starve-scrub](restarts-starve-scrub.md),
-  [restore-beside-a-stopped-broker-keeps-one-replica](restore-beside-a-stopped-broker-keeps-one-replica.md),
   [restore-lets-a-producer-make-its-topic](restore-lets-a-producer-make-its-topic.md), [restore-names-no-share-group](restore-names-no-share-group.md),
   [retired-address-admitted](retired-address-admitted.md), [retry-of-an-erased-batch-is-refused](retry-of-an-erased-batch-is-refused.md),
   [returning-coordinator-fails-commits-of-kafkajs](returning-coordinator-fails-commits-of-kafkajs.md),
@@ -533,15 +536,15 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [user-stops-restarts](user-stops-restarts.md), [voter-killed-amid-a-rewrite-is-a-suspect](voter-killed-amid-a-rewrite-is-a-suspect.md),
   [woken-broker-says-ready](woken-broker-says-ready.md), [wrong-advice](wrong-advice.md), [young-gap](young-gap.md).
 
-## Partly fixed (32)
+## Partly fixed (33)
 
-- **Wrong answers:** [second-given-up-offsets-count](second-given-up-offsets-count.md).
+- **Wrong answers:** [keyless-kafkajs-stores-twice](keyless-kafkajs-stores-twice.md), [second-given-up-offsets-count](second-given-up-offsets-count.md).
 - **Crashes and hangs:** [client-of-a-whole-minority-stays](client-of-a-whole-minority-stays.md),
   [full-cluster-cannot-end-a-transaction](full-cluster-cannot-end-a-transaction.md), [full-cluster-stays-full](full-cluster-stays-full.md),
   [full-restart-hides-the-tail](full-restart-hides-the-tail.md), [leader-dies-just-after-a-blackout](leader-dies-just-after-a-blackout.md),
-  [lost-record-strands-new-copies](lost-record-strands-new-copies.md), [producer-ids-run-out](producer-ids-run-out.md),
-  [rebalance-stands-five-minutes](rebalance-stands-five-minutes.md), [start-is-refused-for-good](start-is-refused-for-good.md),
-  [uncommitted-kafkajs-keeps-a-dead-follower](uncommitted-kafkajs-keeps-a-dead-follower.md).
+  [lost-record-strands-new-copies](lost-record-strands-new-copies.md), [probe-ends-consumers-of-kafkajs](probe-ends-consumers-of-kafkajs.md),
+  [producer-ids-run-out](producer-ids-run-out.md), [rebalance-stands-five-minutes](rebalance-stands-five-minutes.md),
+  [start-is-refused-for-good](start-is-refused-for-good.md).
 - **Security holes:** [bounds-can-be-passed](bounds-can-be-passed.md), [forged-producers](forged-producers.md), [guessing-not-slowed](guessing-not-slowed.md),
   [many-users-stop-writes](many-users-stop-writes.md), [nobody-locks-out](nobody-locks-out.md), [old-password-after-a-crash](old-password-after-a-crash.md),
   [peer-flood-replaces-controller](peer-flood-replaces-controller.md), [shared-limits-used-up](shared-limits-used-up.md),
@@ -554,12 +557,12 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [slow-crowd-stalls-a-quick-producer](slow-crowd-stalls-a-quick-producer.md), [sometimes-in-time](sometimes-in-time.md),
   [starved-failover-is-late](starved-failover-is-late.md), [unlisted-client-waits](unlisted-client-waits.md).
 
-## Tried without success (6)
+## Tried without success (8)
 
-- **Wrong answers:** [abandoned-commit](abandoned-commit.md).
+- **Wrong answers:** [abandoned-commit](abandoned-commit.md), [renamed-sarama-passes-for-kafkajs](renamed-sarama-passes-for-kafkajs.md).
 - **Crashes and hangs:** [concurrent-kafkajs-is-refused-for-good](concurrent-kafkajs-is-refused-for-good.md),
   [consumer-stands-still-after-a-whole-restart](consumer-stands-still-after-a-whole-restart.md),
-  [only-the-last-broker-is-listed](only-the-last-broker-is-listed.md).
+  [new-leader-forgets-a-shortened-retention](new-leader-forgets-a-shortened-retention.md), [only-the-last-broker-is-listed](only-the-last-broker-is-listed.md).
 - **Other broken promises:** [coarsened-ids-refuse-newcomers](coarsened-ids-refuse-newcomers.md),
   [damage-stops-a-new-partition-of-two-copies](damage-stops-a-new-partition-of-two-copies.md).
 
@@ -569,48 +572,64 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [refused-voter-cannot-stand-in](refused-voter-cannot-stand-in.md), [two-of-three-return-in-vain](two-of-three-return-in-vain.md),
   [wiped-plus-dead-stops](wiped-plus-dead-stops.md).
 
-## There was no time for these (64)
+## There was no time for these (80)
 
-- **Lost data:** [claim-accepts-a-garbled-copy](claim-accepts-a-garbled-copy.md),
-  [clean-restarts-give-up-jobs-of-several-leaders](clean-restarts-give-up-jobs-of-several-leaders.md),
+- **Lost data:** [backup-prunes-the-commits-that-its-cluster-has-lost](backup-prunes-the-commits-that-its-cluster-has-lost.md),
+  [backup-prunes-the-last-copy-of-given-up-records](backup-prunes-the-last-copy-of-given-up-records.md),
+  [claim-accepts-a-garbled-copy](claim-accepts-a-garbled-copy.md),
+  [clone-of-the-last-release-deletes-production-objects](clone-of-the-last-release-deletes-production-objects.md),
   [clone-with-its-memory-is-the-original](clone-with-its-memory-is-the-original.md),
   [given-up-change-undoes-a-later-one](given-up-change-undoes-a-later-one.md),
-  [join-through-a-balancer-forks-the-cluster](join-through-a-balancer-forks-the-cluster.md),
+  [last-delivery-follows-another-bad-job](last-delivery-follows-another-bad-job.md),
+  [new-super-user-takes-old-topics-for-new](new-super-user-takes-old-topics-for-new.md),
   [position-without-an-epoch-skips-new-records](position-without-an-epoch-skips-new-records.md),
-  [restart-ages-records-after-an-unsteady-clock](restart-ages-records-after-an-unsteady-clock.md),
   [reverted-machine-stays-trusted](reverted-machine-stays-trusted.md), [rollback-unseen](rollback-unseen.md),
+  [send-to-two-topics-straddles-two-gateways](send-to-two-topics-straddles-two-gateways.md),
+  [standbys-backup-vouches-for-a-reopened-topic](standbys-backup-vouches-for-a-reopened-topic.md),
   [stock-client-repeats-a-deletion-unnoticed](stock-client-repeats-a-deletion-unnoticed.md),
   [store-on-record-is-removed-all-the-same](store-on-record-is-removed-all-the-same.md), [unseen-damage-is-a-second-disk](unseen-damage-is-a-second-disk.md),
   [voters-go-back-beside-one-dead-machine](voters-go-back-beside-one-dead-machine.md).
-- **Wrong answers:** [can-stop-page-says-yes-after-another-broker-has-stopped](can-stop-page-says-yes-after-another-broker-has-stopped.md),
+- **Wrong answers:** [backup-amid-a-move-raises-the-replication-factor](backup-amid-a-move-raises-the-replication-factor.md),
+  [can-stop-page-says-yes-after-another-broker-has-stopped](can-stop-page-says-yes-after-another-broker-has-stopped.md),
+  [deleted-topic-comes-back-after-a-takeover](deleted-topic-comes-back-after-a-takeover.md),
   [deleted-topic-rewinds-groups-of-later-topics](deleted-topic-rewinds-groups-of-later-topics.md),
+  [first-transaction-stops-a-far-standby](first-transaction-stops-a-far-standby.md),
   [forced-leader-commits-an-aborted-record](forced-leader-commits-an-aborted-record.md),
   [garbled-upload-passes-for-a-rotten-object](garbled-upload-passes-for-a-rotten-object.md),
   [history-lost-before-version-12](history-lost-before-version-12.md),
   [kafka-python-describes-a-topic-without-its-configs](kafka-python-describes-a-topic-without-its-configs.md),
   [kafka-python-lists-no-groups-of-a-broker-that-is-back](kafka-python-lists-no-groups-of-a-broker-that-is-back.md),
-  [librdkafka-lists-some-groups-without-an-error](librdkafka-lists-some-groups-without-an-error.md),
-  [losses-read-calls-sound-records-damaged](losses-read-calls-sound-records-damaged.md), [new-epoch-stores-twice](new-epoch-stores-twice.md),
-  [no-alert-fires-when-every-pod-is-gone](no-alert-fires-when-every-pod-is-gone.md), [renamed-sarama-passes-for-kafkajs](renamed-sarama-passes-for-kafkajs.md),
-  [reset-at-a-late-coordinator-is-cut-back](reset-at-a-late-coordinator-is-cut-back.md),
+  [librdkafka-lists-some-groups-without-an-error](librdkafka-lists-some-groups-without-an-error.md), [new-epoch-stores-twice](new-epoch-stores-twice.md),
+  [no-alert-fires-when-every-pod-is-gone](no-alert-fires-when-every-pod-is-gone.md),
+  [repeated-promotion-objects-to-an-old-deletion](repeated-promotion-objects-to-an-old-deletion.md),
   [timed-out-commit-of-librdkafka-undoes-a-later-one](timed-out-commit-of-librdkafka-undoes-a-later-one.md),
   [unmet-drill-passes-for-a-forgotten-past](unmet-drill-passes-for-a-forgotten-past.md).
-- **Crashes and hangs:** [broken-upgrade-spreads-to-a-broker-that-crashes](broken-upgrade-spreads-to-a-broker-that-crashes.md),
+- **Crashes and hangs:** [another-applications-group-stops-cuts](another-applications-group-stops-cuts.md),
+  [backup-never-ends-while-topics-are-deleted](backup-never-ends-while-topics-are-deleted.md),
+  [broken-upgrade-spreads-to-a-broker-that-crashes](broken-upgrade-spreads-to-a-broker-that-crashes.md),
   [broker-exits-for-lost-decisions](broker-exits-for-lost-decisions.md),
   [cut-off-leader-with-a-longer-log-is-elected-again](cut-off-leader-with-a-longer-log-is-elected-again.md),
   [deleted-segments-wait-for-a-checkpoint-without-room](deleted-segments-wait-for-a-checkpoint-without-room.md),
+  [deleted-topic-stops-a-group-after-the-move](deleted-topic-stops-a-group-after-the-move.md),
   [helm-rollback-stops-brokers-that-were-not-drained](helm-rollback-stops-brokers-that-were-not-drained.md),
-  [hung-follower-beside-a-restarted-leader](hung-follower-beside-a-restarted-leader.md),
-  [kafkajs-with-repeated-records-stands-still](kafkajs-with-repeated-records-stands-still.md), [leader-must-compact-first](leader-must-compact-first.md),
-  [moved-coordinator-strands-librdkafka](moved-coordinator-strands-librdkafka.md), [probe-ends-consumers-of-kafkajs](probe-ends-consumers-of-kafkajs.md),
+  [hung-follower-beside-a-restarted-leader](hung-follower-beside-a-restarted-leader.md), [leader-must-compact-first](leader-must-compact-first.md),
+  [many-producers-stop-a-standbys-cuts](many-producers-stop-a-standbys-cuts.md), [many-topics-put-off-the-first-cut](many-topics-put-off-the-first-cut.md),
+  [moved-coordinator-strands-librdkafka](moved-coordinator-strands-librdkafka.md),
+  [restore-cannot-go-on-beside-a-topic-that-it-let-be-made](restore-cannot-go-on-beside-a-topic-that-it-let-be-made.md),
   [restore-ends-a-quiet-idempotent-producer](restore-ends-a-quiet-idempotent-producer.md),
+  [restore-of-a-tiered-topic-fills-the-disks](restore-of-a-tiered-topic-fills-the-disks.md),
+  [share-group-with-an-old-name-stops-a-restore](share-group-with-an-old-name-stops-a-restore.md),
+  [shortened-retention-frees-nothing-before-the-raise](shortened-retention-frees-nothing-before-the-raise.md),
   [source-that-commits-by-interval-never-commits](source-that-commits-by-interval-never-commits.md),
   [static-member-and-rebalance-wait-for-each-other](static-member-and-rebalance-wait-for-each-other.md),
   [static-member-that-restarts-amid-a-handover-orphans-partitions](static-member-that-restarts-amid-a-handover-orphans-partitions.md),
   [stuck-thread-cannot-refuse](stuck-thread-cannot-refuse.md), [transactional-producer-hangs-behind-proxies](transactional-producer-hangs-behind-proxies.md).
+- **Security holes:** [user-that-is-deleted-amid-a-drill-stays-at-the-standby](user-that-is-deleted-amid-a-drill-stays-at-the-standby.md).
 - **Other broken promises:** [answered-deletion-bars-the-next](answered-deletion-bars-the-next.md), [broken-hook-stops-brokers](broken-hook-stops-brokers.md),
   [clocks-that-were-always-behind-refuse-right-timestamps](clocks-that-were-always-behind-refuse-right-timestamps.md),
   [cut-off-broker-fails-new-producers-of-franz-go](cut-off-broker-fails-new-producers-of-franz-go.md),
+  [deleted-named-topic-stops-the-backup-after-next](deleted-named-topic-stops-the-backup-after-next.md),
+  [deleted-promoted-topic-stops-an-older-mirror](deleted-promoted-topic-stops-an-older-mirror.md),
   [deleted-topic-keeps-its-room-behind-one-small-segment](deleted-topic-keeps-its-room-behind-one-small-segment.md),
   [demoted-leader-returns-beside-a-fenced-follower](demoted-leader-returns-beside-a-fenced-follower.md),
   [erasure-misses-its-deadline-among-many-logs](erasure-misses-its-deadline-among-many-logs.md),
@@ -619,6 +638,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [large-batches-outlast-narrow-links](large-batches-outlast-narrow-links.md), [newcomer-waits-behind-a-flood](newcomer-waits-behind-a-flood.md),
   [refused-first-batch-is-forgotten-in-a-restart](refused-first-batch-is-forgotten-in-a-restart.md),
   [restless-producer-of-kafka-stops-cuts](restless-producer-of-kafka-stops-cuts.md),
+  [restore-beside-a-stopped-broker-keeps-one-replica](restore-beside-a-stopped-broker-keeps-one-replica.md),
   [slow-journal-costs-a-follower-its-place](slow-journal-costs-a-follower-its-place.md), [stock-clients-wait-a-minute](stock-clients-wait-a-minute.md),
   [topic-replicas-pins-two-replicas-to-one-rack](topic-replicas-pins-two-replicas-to-one-rack.md),
   [topic-replicas-takes-back-a-leave-to-stop](topic-replicas-takes-back-a-leave-to-stop.md), [upload-outlasts-its-topic](upload-outlasts-its-topic.md).
@@ -650,13 +670,10 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [uncommitted-batch-stays-in-a-shared-file](uncommitted-batch-stays-in-a-shared-file.md),
   [uploading-deciders-pass-their-budget](uploading-deciders-pass-their-budget.md).
 
-## Faults of client libraries (11)
+## Faults of client libraries (5)
 
-- **Lost data:** [kafkajs-loses-records-in-a-rolling-restart](kafkajs-loses-records-in-a-rolling-restart.md), [kafkajs-skips-records](kafkajs-skips-records.md),
-  [keyless-kafkajs-loses-records](keyless-kafkajs-loses-records.md), [wide-split-sends-still-lose-records](wide-split-sends-still-lose-records.md).
 - **Wrong answers:** [concurrent-kafkajs-stores-twice](concurrent-kafkajs-stores-twice.md),
-  [half-keyed-kafkajs-stores-twice](half-keyed-kafkajs-stores-twice.md), [kafka-go-reads-markers-as-records](kafka-go-reads-markers-as-records.md),
-  [librdkafka-rereads](librdkafka-rereads.md), [lost-refusal-lets-kafkajs-store-twice](lost-refusal-lets-kafkajs-store-twice.md).
+  [kafka-go-reads-markers-as-records](kafka-go-reads-markers-as-records.md), [librdkafka-rereads](librdkafka-rereads.md).
 - **Crashes and hangs:** [abort-of-librdkafka-hangs-after-a-reset](abort-of-librdkafka-hangs-after-a-reset.md), [librdkafka-deadlock](librdkafka-deadlock.md).
 
 ## Limits that no broker can lift (6)
