@@ -41,11 +41,11 @@ impl Produce {
         let timeout = Duration::from_millis(write.timeout_ms.into());
         let entries: SmallVec<[Entry; 1]> =
             write.batches.into_iter().map(|it| Entry::of_tunnel(it, image)).collect::<Option<_>>()?;
-        let rewinds = |it: &Validated| {
-            ClientProfile::has_rewinding_signature(write.version, timeout, it.batch.header())
-        };
+        let is_fragile =
+            |it: &Validated| ClientProfile::has_fragile_signature(write.version, it.batch.header());
         Some(Self {
-            has_rewinding_signature: entries.iter().filter_map(Entry::checked).any(rewinds),
+            has_fragile_signature: write.transactional_id.is_some()
+                && entries.iter().filter_map(Entry::checked).any(is_fragile),
             transactional_id: write.transactional_id.map(Into::into),
             acks: -1,
             timeout,
