@@ -2,7 +2,7 @@
 
 An independent check of 0.5.0 found eleven ways in which a mirror, a promotion or a backup lost records and said that all was well. They had one cause: something that was *absent* was taken for proof. A topic that a cut lacked was taken for young, a config or a commit that the source lacked for withdrawn, a topic without a copy for one that wants a copy, and an object that no manifest named for unneeded.
 
-Now each claim rests on something that was seen. `cuts::judge` is the one place that vouches for a copy, and promotions, statuses, backups of standbys and standbys of standbys all ask it.
+Now each claim rests on something that was seen. `cuts::judge` is the one place that vouches for a mirrored copy, and promotions, statuses, backups of standbys and standbys of standbys all ask it.
 
 ## A topic without a cut
 

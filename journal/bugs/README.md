@@ -3,7 +3,7 @@
 Each has a file that tells how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. A bug's kind is (A) lost data, (B) a wrong answer,
 (C) a crash or hang, (D) a security hole, or (E) another broken promise. What is left of each is under [Known issues](../../docs/known-issues.md).
 
-## Fixed (840)
+## Fixed (851)
 
 - **Lost data:** [a-seed-outvotes-a-survivor](a-seed-outvotes-a-survivor.md), [abandoned-request](abandoned-request.md),
   [another-kafka-brokers-retention-empties-the-copy](another-kafka-brokers-retention-empties-the-copy.md),
@@ -15,6 +15,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [backup-of-a-standby-takes-the-unsafe-commit](backup-of-a-standby-takes-the-unsafe-commit.md),
   [backup-overlooks-a-compacted-topics-loss](backup-overlooks-a-compacted-topics-loss.md),
   [backup-overlooks-a-lost-partition](backup-overlooks-a-lost-partition.md), [backup-overlooks-a-lost-topic](backup-overlooks-a-lost-topic.md),
+  [backup-prunes-the-last-copy-of-given-up-records](backup-prunes-the-last-copy-of-given-up-records.md),
   [bad-job-takes-its-neighbours-along](bad-job-takes-its-neighbours-along.md),
   [bad-job-takes-other-leaders-jobs-along](bad-job-takes-other-leaders-jobs-along.md),
   [bare-retention-deletes-without-a-question](bare-retention-deletes-without-a-question.md),
@@ -173,6 +174,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [adoption-after-a-purge-revives-aborted-records](adoption-after-a-purge-revives-aborted-records.md),
   [alarm-before-the-next-read](alarm-before-the-next-read.md),
   [another-brokers-fast-clock-refuses-certificates](another-brokers-fast-clock-refuses-certificates.md),
+  [backup-amid-a-move-raises-the-replication-factor](backup-amid-a-move-raises-the-replication-factor.md),
   [backup-of-a-standby-hides-its-flaw](backup-of-a-standby-hides-its-flaw.md),
   [backup-of-a-standby-may-tear-a-transaction](backup-of-a-standby-may-tear-a-transaction.md),
   [backup-of-an-unsure-standby-only-warns](backup-of-an-unsure-standby-only-warns.md), [bad-certificate-yet-healthy](bad-certificate-yet-healthy.md),
@@ -207,6 +209,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [false-loss-alarms](false-loss-alarms.md), [false-truncation](false-truncation.md),
   [first-copy-of-a-compacted-topic-tears-a-transaction](first-copy-of-a-compacted-topic-tears-a-transaction.md),
   [first-cut-comes-before-an-old-copy-is-compared](first-cut-comes-before-an-old-copy-is-compared.md),
+  [first-transaction-stops-a-far-standby](first-transaction-stops-a-far-standby.md),
   [first-write-is-judged-by-an-unchecked-clock](first-write-is-judged-by-an-unchecked-clock.md), [floor-in-a-gap](floor-in-a-gap.md),
   [follow-from-too-early](follow-from-too-early.md), [follow-new-partition](follow-new-partition.md),
   [follower-keeps-a-commit-that-it-has-cut-off](follower-keeps-a-commit-that-it-has-cut-off.md),
@@ -305,8 +308,9 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
 - **Crashes and hangs:** [a-damaged-count-ends-a-range](a-damaged-count-ends-a-range.md),
   [abort-after-a-lost-request-ends-librdkafka](abort-after-a-lost-request-ends-librdkafka.md),
   [abort-of-librdkafka-stalls-the-next-transaction](abort-of-librdkafka-stalls-the-next-transaction.md),
-  [arrival-cannot-reach-leader](arrival-cannot-reach-leader.md), [assignments-pass-the-limit-of-groups](assignments-pass-the-limit-of-groups.md),
-  [backlog-becomes-a-storm-of-retries](backlog-becomes-a-storm-of-retries.md),
+  [another-applications-group-stops-cuts](another-applications-group-stops-cuts.md), [arrival-cannot-reach-leader](arrival-cannot-reach-leader.md),
+  [assignments-pass-the-limit-of-groups](assignments-pass-the-limit-of-groups.md), [backlog-becomes-a-storm-of-retries](backlog-becomes-a-storm-of-retries.md),
+  [backup-never-ends-while-topics-are-deleted](backup-never-ends-while-topics-are-deleted.md),
   [bad-sector-ends-a-broker-after-every-start](bad-sector-ends-a-broker-after-every-start.md), [batch-outlasts-link](batch-outlasts-link.md),
   [blocked-log](blocked-log.md), [busy-partition-hides-a-quiet-ones-end](busy-partition-hides-a-quiet-ones-end.md),
   [clean-stop-lists-no-brokers](clean-stop-lists-no-brokers.md), [colliding-producer-ids](colliding-producer-ids.md),
@@ -319,6 +323,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [damaged-leader-yields-in-vain](damaged-leader-yields-in-vain.md),
   [dashboard-ends-a-broker-at-its-limit-on-tasks](dashboard-ends-a-broker-at-its-limit-on-tasks.md),
   [dead-member-outlives-moves](dead-member-outlives-moves.md), [delay-finer-than-the-clock](delay-finer-than-the-clock.md),
+  [deleted-topic-stops-a-group-after-the-move](deleted-topic-stops-a-group-after-the-move.md),
   [deleted-topic-stops-all-compaction](deleted-topic-stops-all-compaction.md), [deletion-on-full-disk-hangs](deletion-on-full-disk-hangs.md),
   [demoted-while-moving](demoted-while-moving.md), [deposed-leader-awaits-an-answer](deposed-leader-awaits-an-answer.md),
   [drain-of-a-live-broker-never-ends](drain-of-a-live-broker-never-ends.md), [drain-waits-for-ever](drain-waits-for-ever.md),
@@ -353,6 +358,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [lone-successor-stalls-java-consumer](lone-successor-stalls-java-consumer.md), [lone-survivor-cannot-use-its-deed](lone-survivor-cannot-use-its-deed.md),
   [lying-peer-panics](lying-peer-panics.md), [many-acls-slow-restart](many-acls-slow-restart.md),
   [many-batches-of-one-producer](many-batches-of-one-producer.md), [many-groups-freeze-the-health-checks](many-groups-freeze-the-health-checks.md),
+  [many-producers-stop-a-standbys-cuts](many-producers-stop-a-standbys-cuts.md), [many-topics-put-off-the-first-cut](many-topics-put-off-the-first-cut.md),
   [mirror-stops-at-replaced-transactions](mirror-stops-at-replaced-transactions.md), [move-to-full-disk](move-to-full-disk.md),
   [moved-cluster-never-uploads-to-a-store-with-hiccups](moved-cluster-never-uploads-to-a-store-with-hiccups.md), [moving-leader-stays](moving-leader-stays.md),
   [name-stays-held-after-its-broker-is-back](name-stays-held-after-its-broker-is-back.md),
@@ -379,9 +385,11 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [reopened-transaction-stops-every-reader](reopened-transaction-stops-every-reader.md), [reset-handshake](reset-handshake.md),
   [restart-fails-the-transaction-after-an-abort](restart-fails-the-transaction-after-an-abort.md),
   [restarted-broker-is-never-linked](restarted-broker-is-never-linked.md), [resting-follower-keeps-writes-waiting](resting-follower-keeps-writes-waiting.md),
+  [restore-cannot-go-on-beside-a-topic-that-it-let-be-made](restore-cannot-go-on-beside-a-topic-that-it-let-be-made.md),
   [retention-starves-compaction](retention-starves-compaction.md), [retry-after-an-earlier-abort-is-refused](retry-after-an-earlier-abort-is-refused.md),
   [returning-leader-refuses-every-batch](returning-leader-refuses-every-batch.md), [routers-address](routers-address.md),
   [seek-of-last-records-fails-beside-retention](seek-of-last-records-fails-beside-retention.md),
+  [share-group-with-an-old-name-stops-a-restore](share-group-with-an-old-name-stops-a-restore.md),
   [short-key-lets-a-stranger-end-the-broker](short-key-lets-a-stranger-end-the-broker.md),
   [single-copy-stalls-behind-a-deletion](single-copy-stalls-behind-a-deletion.md),
   [single-copy-stalls-while-the-source-deletes](single-copy-stalls-while-the-source-deletes.md), [skip-never-fills](skip-never-fills.md),
@@ -511,6 +519,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [repeated-promotion-leaves-the-source-open](repeated-promotion-leaves-the-source-open.md),
   [replay-of-mixed-batches-takes-twice-the-memory](replay-of-mixed-batches-takes-twice-the-memory.md),
   [restarted-lone-leader-hides-more](restarted-lone-leader-hides-more.md), [restarts-starve-scrub](restarts-starve-scrub.md),
+  [restore-beside-a-stopped-broker-keeps-one-replica](restore-beside-a-stopped-broker-keeps-one-replica.md),
   [restore-lets-a-producer-make-its-topic](restore-lets-a-producer-make-its-topic.md), [restore-names-no-share-group](restore-names-no-share-group.md),
   [retired-address-admitted](retired-address-admitted.md), [retry-of-an-erased-batch-is-refused](retry-of-an-erased-batch-is-refused.md),
   [returning-coordinator-fails-commits-of-kafkajs](returning-coordinator-fails-commits-of-kafkajs.md),
@@ -572,10 +581,9 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [refused-voter-cannot-stand-in](refused-voter-cannot-stand-in.md), [two-of-three-return-in-vain](two-of-three-return-in-vain.md),
   [wiped-plus-dead-stops](wiped-plus-dead-stops.md).
 
-## There was no time for these (80)
+## There was no time for these (69)
 
 - **Lost data:** [backup-prunes-the-commits-that-its-cluster-has-lost](backup-prunes-the-commits-that-its-cluster-has-lost.md),
-  [backup-prunes-the-last-copy-of-given-up-records](backup-prunes-the-last-copy-of-given-up-records.md),
   [claim-accepts-a-garbled-copy](claim-accepts-a-garbled-copy.md),
   [clone-of-the-last-release-deletes-production-objects](clone-of-the-last-release-deletes-production-objects.md),
   [clone-with-its-memory-is-the-original](clone-with-its-memory-is-the-original.md),
@@ -589,11 +597,9 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [stock-client-repeats-a-deletion-unnoticed](stock-client-repeats-a-deletion-unnoticed.md),
   [store-on-record-is-removed-all-the-same](store-on-record-is-removed-all-the-same.md), [unseen-damage-is-a-second-disk](unseen-damage-is-a-second-disk.md),
   [voters-go-back-beside-one-dead-machine](voters-go-back-beside-one-dead-machine.md).
-- **Wrong answers:** [backup-amid-a-move-raises-the-replication-factor](backup-amid-a-move-raises-the-replication-factor.md),
-  [can-stop-page-says-yes-after-another-broker-has-stopped](can-stop-page-says-yes-after-another-broker-has-stopped.md),
+- **Wrong answers:** [can-stop-page-says-yes-after-another-broker-has-stopped](can-stop-page-says-yes-after-another-broker-has-stopped.md),
   [deleted-topic-comes-back-after-a-takeover](deleted-topic-comes-back-after-a-takeover.md),
   [deleted-topic-rewinds-groups-of-later-topics](deleted-topic-rewinds-groups-of-later-topics.md),
-  [first-transaction-stops-a-far-standby](first-transaction-stops-a-far-standby.md),
   [forced-leader-commits-an-aborted-record](forced-leader-commits-an-aborted-record.md),
   [garbled-upload-passes-for-a-rotten-object](garbled-upload-passes-for-a-rotten-object.md),
   [history-lost-before-version-12](history-lost-before-version-12.md),
@@ -604,21 +610,15 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [repeated-promotion-objects-to-an-old-deletion](repeated-promotion-objects-to-an-old-deletion.md),
   [timed-out-commit-of-librdkafka-undoes-a-later-one](timed-out-commit-of-librdkafka-undoes-a-later-one.md),
   [unmet-drill-passes-for-a-forgotten-past](unmet-drill-passes-for-a-forgotten-past.md).
-- **Crashes and hangs:** [another-applications-group-stops-cuts](another-applications-group-stops-cuts.md),
-  [backup-never-ends-while-topics-are-deleted](backup-never-ends-while-topics-are-deleted.md),
-  [broken-upgrade-spreads-to-a-broker-that-crashes](broken-upgrade-spreads-to-a-broker-that-crashes.md),
+- **Crashes and hangs:** [broken-upgrade-spreads-to-a-broker-that-crashes](broken-upgrade-spreads-to-a-broker-that-crashes.md),
   [broker-exits-for-lost-decisions](broker-exits-for-lost-decisions.md),
   [cut-off-leader-with-a-longer-log-is-elected-again](cut-off-leader-with-a-longer-log-is-elected-again.md),
   [deleted-segments-wait-for-a-checkpoint-without-room](deleted-segments-wait-for-a-checkpoint-without-room.md),
-  [deleted-topic-stops-a-group-after-the-move](deleted-topic-stops-a-group-after-the-move.md),
   [helm-rollback-stops-brokers-that-were-not-drained](helm-rollback-stops-brokers-that-were-not-drained.md),
   [hung-follower-beside-a-restarted-leader](hung-follower-beside-a-restarted-leader.md), [leader-must-compact-first](leader-must-compact-first.md),
-  [many-producers-stop-a-standbys-cuts](many-producers-stop-a-standbys-cuts.md), [many-topics-put-off-the-first-cut](many-topics-put-off-the-first-cut.md),
   [moved-coordinator-strands-librdkafka](moved-coordinator-strands-librdkafka.md),
-  [restore-cannot-go-on-beside-a-topic-that-it-let-be-made](restore-cannot-go-on-beside-a-topic-that-it-let-be-made.md),
   [restore-ends-a-quiet-idempotent-producer](restore-ends-a-quiet-idempotent-producer.md),
   [restore-of-a-tiered-topic-fills-the-disks](restore-of-a-tiered-topic-fills-the-disks.md),
-  [share-group-with-an-old-name-stops-a-restore](share-group-with-an-old-name-stops-a-restore.md),
   [shortened-retention-frees-nothing-before-the-raise](shortened-retention-frees-nothing-before-the-raise.md),
   [source-that-commits-by-interval-never-commits](source-that-commits-by-interval-never-commits.md),
   [static-member-and-rebalance-wait-for-each-other](static-member-and-rebalance-wait-for-each-other.md),
@@ -638,7 +638,6 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [large-batches-outlast-narrow-links](large-batches-outlast-narrow-links.md), [newcomer-waits-behind-a-flood](newcomer-waits-behind-a-flood.md),
   [refused-first-batch-is-forgotten-in-a-restart](refused-first-batch-is-forgotten-in-a-restart.md),
   [restless-producer-of-kafka-stops-cuts](restless-producer-of-kafka-stops-cuts.md),
-  [restore-beside-a-stopped-broker-keeps-one-replica](restore-beside-a-stopped-broker-keeps-one-replica.md),
   [slow-journal-costs-a-follower-its-place](slow-journal-costs-a-follower-its-place.md), [stock-clients-wait-a-minute](stock-clients-wait-a-minute.md),
   [topic-replicas-pins-two-replicas-to-one-rack](topic-replicas-pins-two-replicas-to-one-rack.md),
   [topic-replicas-takes-back-a-leave-to-stop](topic-replicas-takes-back-a-leave-to-stop.md), [upload-outlasts-its-topic](upload-outlasts-its-topic.md).

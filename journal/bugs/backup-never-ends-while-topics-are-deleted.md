@@ -15,3 +15,5 @@ A backup still fails if a coordinator of groups stays without a leader, or if a 
 **The tests.** The cases of this name, `deleted-compacted-topic-fails-a-backup`, `deleted-named-topic-stops-every-backup` and `leaderless-partition-stops-every-backup`.
 
 **The cost.** None.
+
+**What remains.** A deleted name is accepted [only once](deleted-named-topic-stops-the-backup-after-next.md).

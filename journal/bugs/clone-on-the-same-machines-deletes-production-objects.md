@@ -13,3 +13,5 @@
 **The tests.** `a_sync_watermark_tells_its_folder_from_another_at_the_same_path`, and the case.
 
 **The cost.** A volume that is detached and attached again counts as after a reboot. Linux before 5.15 numbers no devices, and a clone that is written over its original on the same device is still taken for it.
+
+**What remains.** [Clones of 0.5.0, and on Btrfs](clone-of-the-last-release-deletes-production-objects.md).

@@ -13,3 +13,5 @@
 **The tests.** `a_promoted_topic_that_is_deleted_is_copied_again_only_once_its_move_is_called_off`, and the case.
 
 **The cost.** It takes cluster version 13, and about 70 bytes of metadata for each such topic.
+
+**What remains.** A deletion [after a takeover](deleted-topic-comes-back-after-a-takeover.md) can still be undone. And the refusal [stops a mirror of 0.5.0](deleted-promoted-topic-stops-an-older-mirror.md), which is the lesser harm: it warns, and a new mirror ends it.

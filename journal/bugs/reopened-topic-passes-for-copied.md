@@ -13,3 +13,5 @@
 **The tests.** `a_forced_promotion_does_not_speak_for_an_earlier_one_and_objects_if_that_was_called_off`, and the case.
 
 **The cost.** Before cluster version 13 the promotion only names the topic.
+
+**What remains.** [A standby's backup](standbys-backup-vouches-for-a-reopened-topic.md) still vouches for such a topic.

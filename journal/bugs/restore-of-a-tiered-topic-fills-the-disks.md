@@ -20,3 +20,5 @@ A second run is refused: "cannot try a topic's configs: No broker can take new p
 By reading, a limit that the operator sets meanwhile is unset by the next run (`plan/configs.rs`, `changes`), and a mirror's first copy of a tiered topic has the same fault.
 
 **A fix to try.** Let the uploaded records of a topic that is being restored go at once, or age them locally by their timestamps. Refuse beforehand a restore that cannot fit.
+
+**What was tried.** A local retention of a second while a restore holds the topic (0d28bb763) did not mend the case, since the uploads still went by the topic's own. With those too (f45b46143) it held in one run. That was taken out again, as it had met no seed. It also does not slow a restore that outruns the uploads.
