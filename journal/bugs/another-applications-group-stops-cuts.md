@@ -8,7 +8,7 @@
 
 **The cause.** Each cut described every group, and wrote all commits, and either failed as a whole.
 
-**The fix.** A cut reads only commits. Where members matter, a group that is not described counts by its state and its commits. A group whose id is too long is left out, metadata that is too long is dropped from its commit, and the check names both. `mirror status` now fails if a mirror that has taken cuts has had none for 30 s.
+**The fix.** A cut reads only commits. Where members matter, a group that is not described counts by its state and its commits. A group whose id is too long is left out, metadata that is too long is dropped from its commit, and the check names both. `mirror status --from` now fails if the time of a running mirror's last cut is 30 s old. At first it said that no cut had come, also without `--from`, which `restless-java-gets-cuts-from-afar` refuted: half a second away, cuts come and take longer than that.
 
 **The tests.** `a_group_that_the_target_would_refuse_is_named_and_holds_up_no_other`, and the cases of this name, `nameless-group-of-kafka-stops-cuts` and `long-named-group-of-kafka-stops-cuts`.
 

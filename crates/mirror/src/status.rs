@@ -65,13 +65,14 @@ pub async fn status(
         Some(source) => alarm_in_words(source.alarm().await?).into_iter().collect(),
         None => Vec::new(),
     };
-    if troubles.is_empty() && is_late {
+    // Without the source it only lists, as it must once that is lost.
+    if troubles.is_empty() && is_late && source.is_some() {
         troubles.extend(overdue_cut(&target.mirrored().await?, selection, due + LATE_CUT.as_millis() as i64));
     }
     Ok(Status { topics, waiting_groups, uncopied_groups, troubles })
 }
 
-/// A mirror has taken cuts, has not ended, and takes no more.
+/// A mirror has taken cuts and has not ended, and they have stopped or take long.
 fn overdue_cut(mirrored: &Mirrored, selection: &Selection, unix_ms: i64) -> Option<String> {
     let is_followed = |view: &&CopyView| {
         view.term.and_then(|it| mirrored.view.terms.get(&it)).is_some_and(|it| it.purpose == Purpose::Mirror)
@@ -85,7 +86,10 @@ fn overdue_cut(mirrored: &Mirrored, selection: &Selection, unix_ms: i64) -> Opti
         .min()?;
     let age = Duration::from_millis((unix_ms - last).max(0) as u64);
     (age > OVERDUE_CUT).then(|| {
-        format!("no cut has come for {} s: see whether the mirror runs, and what it warns of", age.as_secs())
+        format!(
+            "the last cut is {} s behind the source: see whether the mirror runs, and what it warns of",
+            age.as_secs()
+        )
     })
 }
 
