@@ -7,16 +7,15 @@ import sys
 import time
 
 from confluent_kafka import KafkaException, Producer
-from shoal_rig.broker import Harm
 from shoal_rig.codec import batch, pack
 from shoal_rig.shell import sh, until
+from support.hours import let_hours_pass, with_both_clocks
 from support.paths import OLD_PYTHON, TARGET
 from support.placement import move, place_with_configs, stock
 from support.requests import in_bulk, produce_frame, put
 from support.rig import FAULT, case, frame
 from support.stock_clients import server_list
 
-HOUR_S = 3600
 PRODUCERS, RECORDS, RECORD_BYTES = 8, 6, 600_000
 JAVA = """import java.util.*;
 import org.apache.kafka.clients.producer.*;
@@ -48,22 +47,6 @@ async def main():
 
 asyncio.run(main())
 """
-
-
-def with_both_clocks(cluster):
-    """Makes `clock_s` of `Cluster.harm` advance both of a broker's clocks, as the passing of time does."""
-    wall, both = "clock == CLOCK_REALTIME ||", "clock == CLOCK_MONOTONIC || clock == CLOCK_REALTIME ||"
-    (source := cluster.folder / "harm.c").write_text(Harm.SOURCE.read_text().replace(wall, both))
-    sh(f"cc -shared -fPIC -o {cluster.folder}/harm.so {source} -ldl")
-
-
-def let_hours_pass(cluster, *hours):
-    for passed in hours:
-        time.sleep(3)
-        for broker in cluster.running:
-            cluster.harm(broker, clock_s=passed * HOUR_S)
-        time.sleep(3)
-        assert cluster.healthy()
 
 
 def producers_that_have_written(cluster):

@@ -1,0 +1,72 @@
+"""Idempotent producers of KafkaJS that their partitions have forgotten. Nothing fails."""
+
+import json
+import os
+import subprocess
+from collections import Counter
+
+from support.hours import let_hours_pass, with_both_clocks
+from support.paths import TARGET
+from support.rig import FAULT, case
+from support.stock_clients import server_list
+
+PROGRAM = """
+const { Kafka } = require("kafkajs");
+const [brokers, sizes] = [process.argv[1].split(","), JSON.parse(process.argv[2])];
+(async () => {
+  const producers = sizes.map(() => new Kafka({ brokers, logLevel: 0 }).producer({ idempotent: true }));
+  await Promise.all(producers.map((it) => it.connect()));
+  for await (const line of require("readline").createInterface({ input: process.stdin })) {
+    const [word, sends] = line.split(" "), confirmed = [], failed = [];
+    await Promise.all(producers.map(async (producer, name) => {
+      for (let send = 0; send < sends; send++) {
+        const values = Array.from({ length: sizes[name] }, (_, at) => `${word}-${name}-${send}-${at}`);
+        await producer.send({ topic: "t", messages: values.map((value) => ({ value })) })
+          .then(() => confirmed.push(...values), (error) => failed.push(error.message));
+      }
+    }));
+    console.log(JSON.stringify([confirmed, failed]));
+  }
+})();
+"""
+
+
+def after_a_silence(cluster, partitions, sizes, sends):
+    """Each producer makes one send at a time, of so many records without keys. Returns the confirmed values, and the errors."""
+    with_both_clocks(cluster), cluster.grow(3)
+    cluster.create("t", f"--partitions {partitions}")
+    node = subprocess.Popen(
+        ["node", "-e", PROGRAM, server_list(cluster), json.dumps(sizes)],
+        env=os.environ | {"NODE_PATH": str(TARGET / "node-client/node_modules")},
+        stdin=subprocess.PIPE,
+        stdout=subprocess.PIPE,
+        stderr=subprocess.DEVNULL,
+        text=True,
+        bufsize=1,
+    )
+
+    def send(word, count):
+        print(word, count, file=node.stdin)
+        return json.loads(node.stdout.readline())
+
+    assert not send("before", partitions)[1], "a send failed before the silence"
+    let_hours_pass(cluster, *((25, 50) if FAULT else (10, 20)))
+    return send("after", sends)
+
+
+@case(fails="confirmed records, [1-9][0-9]* are not in the log")
+def quiet_kafkajs_loses_confirmed_records(cluster):
+    """P2, P12. Producers are silent for 50 hours, and then send 2 to 8 records at a time. In the control it is 20 hours."""
+    confirmed, _ = after_a_silence(cluster, 9, [*range(2, 9)] * 3, sends=4)
+    copies = Counter(cluster.read("t"))
+    lost, twice = sum(not copies[it] for it in confirmed), sum(copies[it] > 1 for it in confirmed)
+    return (
+        lost or twice
+    ) and f"of {len(confirmed)} confirmed records, {lost} are not in the log and {twice} are there twice"
+
+
+@case(fails="sends failed")
+def quiet_kafkajs_fails_its_sends(cluster):
+    """P15. A producer is silent for 50 hours, and then sends single records to 12 partitions. In the control it is 20 hours."""
+    _, failed = after_a_silence(cluster, 12, [1], sends=3)
+    return failed and f"{len(failed)} of 3 sends failed: {failed[0]}"
