@@ -10,9 +10,10 @@ from support.wires import Wires, Writers, now, short, verdict
 
 LIMIT = 750
 # In a process of its own, so that it cannot delay the light writers. It prints a line for each acknowledged record.
-FLOOD = """import sys, time
+FLOOD = """import os, sys, time
 from confluent_kafka import Producer
 
+os.nice(19)  # Its threads spin while they wait, and must not starve the switch.
 settings = {"bootstrap.servers": sys.argv[1], "enable.idempotence": True, "log_level": 0}
 producers, began, sent = [Producer(settings) for _ in range(6)], time.monotonic(), 0
 while True:
@@ -42,12 +43,14 @@ def overload_on_far_links_stops_light_writers(cluster):
         [sys.executable, "-c", FLOOD, server_list(cluster), str(3 * LIMIT)], stdout=lines.open("w")
     )
     time.sleep(15)
-    since, before, lacking = now(), lines.stat().st_size, []
+    since, before, lacking, looks = now(), lines.stat().st_size, [], []
     while now() < since + 60:
-        lacking.append(short(cluster)[0]), time.sleep(1)
+        began = now()
+        lacking.append(short(cluster)[0]), looks.append(now() - began), time.sleep(1)
     share = (lines.stat().st_size - before) / (now() - since) / LIMIT
     gap, refused = max(writers.gaps(since).values()), sum(writers.refusals(since).values())
     flood.kill()
+    assert sorted(looks)[len(looks) * 9 // 10] < 0.1, "the switch or the brokers were short of processor time"
     harm = (refused or gap > 5.2) and (
         f"in 60 s light writers were refused {refused} times and got nothing through for {gap} s,"
         f" up to {max(lacking)} of 18 partitions lacked a copy, and {share:.0%} of the links' limit was acknowledged"
