@@ -581,7 +581,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [refused-voter-cannot-stand-in](refused-voter-cannot-stand-in.md), [two-of-three-return-in-vain](two-of-three-return-in-vain.md),
   [wiped-plus-dead-stops](wiped-plus-dead-stops.md).
 
-## There was no time for these (69)
+## There was no time for these (71)
 
 - **Lost data:** [backup-prunes-the-commits-that-its-cluster-has-lost](backup-prunes-the-commits-that-its-cluster-has-lost.md),
   [claim-accepts-a-garbled-copy](claim-accepts-a-garbled-copy.md),
@@ -591,8 +591,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [last-delivery-follows-another-bad-job](last-delivery-follows-another-bad-job.md),
   [new-super-user-takes-old-topics-for-new](new-super-user-takes-old-topics-for-new.md),
   [position-without-an-epoch-skips-new-records](position-without-an-epoch-skips-new-records.md),
-  [reverted-machine-stays-trusted](reverted-machine-stays-trusted.md), [rollback-unseen](rollback-unseen.md),
-  [send-to-two-topics-straddles-two-gateways](send-to-two-topics-straddles-two-gateways.md),
+  [quiet-kafkajs-loses-confirmed-records](quiet-kafkajs-loses-confirmed-records.md), [reverted-machine-stays-trusted](reverted-machine-stays-trusted.md),
+  [rollback-unseen](rollback-unseen.md), [send-to-two-topics-straddles-two-gateways](send-to-two-topics-straddles-two-gateways.md),
   [standbys-backup-vouches-for-a-reopened-topic](standbys-backup-vouches-for-a-reopened-topic.md),
   [stock-client-repeats-a-deletion-unnoticed](stock-client-repeats-a-deletion-unnoticed.md),
   [store-on-record-is-removed-all-the-same](store-on-record-is-removed-all-the-same.md), [unseen-damage-is-a-second-disk](unseen-damage-is-a-second-disk.md),
@@ -636,6 +636,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [follower-stays-out-while-links-are-full](follower-stays-out-while-links-are-full.md), [frozen-rack-loses-leaders](frozen-rack-loses-leaders.md),
   [innocent-connections-are-closed](innocent-connections-are-closed.md), [kafkajs-reads-across-racks](kafkajs-reads-across-racks.md),
   [large-batches-outlast-narrow-links](large-batches-outlast-narrow-links.md), [newcomer-waits-behind-a-flood](newcomer-waits-behind-a-flood.md),
+  [overload-on-far-links-stops-light-writers](overload-on-far-links-stops-light-writers.md),
   [refused-first-batch-is-forgotten-in-a-restart](refused-first-batch-is-forgotten-in-a-restart.md),
   [restless-producer-of-kafka-stops-cuts](restless-producer-of-kafka-stops-cuts.md),
   [slow-journal-costs-a-follower-its-place](slow-journal-costs-a-follower-its-place.md), [stock-clients-wait-a-minute](stock-clients-wait-a-minute.md),
