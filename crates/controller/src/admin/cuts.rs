@@ -156,6 +156,9 @@ pub fn void_last_cut_of(draft: &mut Draft, deleted: &Topic) {
 /// The terms end too. Their holders know the logs' old ends, and would vouch for those with their next cuts.
 pub fn void_cuts_after_override(draft: &mut Draft, overridden: TopicId) {
     let image = draft.image().clone();
+    if image.version < Copies::SINCE {
+        return;
+    }
     let Some(name) = image.topic(overridden).map(|it| Topic::name_without_stage(&it.name)) else { return };
     let copies = image.listed_topics().filter(|it| it.is_mirrored());
     for copy in copies.filter(|it| it.name == name || name == Topic::OF_GROUPS) {

@@ -355,3 +355,17 @@ fn a_promoted_topic_that_is_deleted_is_copied_again_only_once_its_move_is_called
     world.promote(term, "again").unwrap();
     assert!(world.image.copies.moves.is_empty());
 }
+
+/// Before cluster version 12 no copy has a state that could be recorded.
+#[test]
+fn a_leader_of_a_copy_can_be_forced_before_there_are_cuts() {
+    let mut world = World::new(3, 3);
+    world.admin(Admin::RaiseVersion(Version::V11)).unwrap();
+    world.admin(creation("a")).unwrap();
+    world.fence([0, 2]);
+    world.fence([1]);
+    world.restart([1]);
+    world.report(1, 0, 0);
+    world.admin(Admin::ElectUnvouched(P, Vec::new())).unwrap();
+    assert_eq!(world.copy("a").state.lost, None);
+}
