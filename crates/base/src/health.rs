@@ -43,10 +43,10 @@ pub struct PeerHealth {
 
 impl PeerHealth {
     /// Drops what the network alone can explain. If the link of the broker that has measured that is slow, every peer seems so to
-    /// it. So its own lateness is excused only where others take as long as usual too.
+    /// it. So its own lateness is not excused where the reporter finds the others prompt.
     pub fn excuse(&mut self, round_trip: RoundTrip, measured_by: BrokerId) {
         self.late.retain(|&LatePeer { id, lag, .. }| {
-            lag.took > round_trip.longest || id == measured_by && lag.others_took < round_trip.usual
+            lag.took > round_trip.longest || id == measured_by && round_trip.is_belied_by(lag.others_took)
         });
     }
 }
@@ -93,5 +93,24 @@ impl fmt::Display for Lag {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let (took, others_took) = (self.took.as_millis(), self.others_took.as_millis());
         write!(f, "its peers waited {took} ms for it, and {others_took} ms for others")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn spikes_excuse_the_controller_too_but_its_own_slow_link_does_not() {
+        let (me, ms) = (BrokerId(1), Duration::from_millis);
+        let is_excused = |others_took| {
+            let lag = Lag { took: ms(1100), others_took: ms(others_took) };
+            let late =
+                vec![LatePeer { id: me, incarnation: Incarnation(1), lateness: Lateness::Overdue, lag }];
+            let mut report = PeerHealth { late, ..PeerHealth::default() };
+            report.excuse(RoundTrip::of(ms(200), ms(900)), me);
+            report.late.is_empty()
+        };
+        assert_eq!([4, 104].map(is_excused), [false, true]);
     }
 }

@@ -51,6 +51,12 @@ impl RoundTrip {
         (self.usual * TIMES_FOR_A_RACK).clamp(self.spike, self.longest)
     }
 
+    /// Whether a network with this round trip could not keep all answers within that time. A few spikes raise the usual one
+    /// to several times the median.
+    pub fn is_belied_by(self, longest_answer: Duration) -> bool {
+        longest_answer < self.usual.min(SMALL_SPIKE).max(self.usual / 4)
+    }
+
     /// What a question and its answer take if they need a new connection.
     pub fn with_connecting(self) -> Duration {
         self.longest.max(self.usual * (TRIPS_TO_CONNECT + 1))

@@ -13,6 +13,13 @@ def rack_of(cluster, broker):
     return [it for it in range(1, cluster.size + 1) if it % 3 == broker % 3]
 
 
+def use_tls(cluster, size):
+    key = "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:prime256v1 -nodes -days 2 -subj /CN=broker"
+    sh(f"cd {cluster.folder} && {key} -keyout own.key -out own.crt")
+    flags = f"--tls-cert {cluster.folder}/own.crt --tls-key {cluster.folder}/own.key --listen-protocol PLAINTEXT"
+    cluster.flags = dict.fromkeys(range(1, size + 1), flags)
+
+
 @case(in_memory=True)
 def stall_of_two_seconds_demotes(cluster):
     """Six brokers use 30% of uplinks of 100 Mbit/s, which the kernel's tbf limits. Each in turn is paused for 2 s, until leaders move."""
@@ -66,10 +73,7 @@ def restarted_broker_is_never_linked(cluster):
 @case(in_memory=True)
 def restarted_broker_with_tls_is_never_linked(cluster):
     """The same with TLS between brokers, and 220 ms. The control has 170 ms."""
-    key = "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:prime256v1 -nodes -days 2 -subj /CN=broker"
-    sh(f"cd {cluster.folder} && {key} -keyout own.key -out own.crt")
-    flags = f"--tls-cert {cluster.folder}/own.crt --tls-key {cluster.folder}/own.key --listen-protocol PLAINTEXT"
-    cluster.flags = dict.fromkeys((1, 2, 3), flags)
+    use_tls(cluster, 3)
     return unless_a_restarted_broker_catches_up(cluster, 220 if FAULT else 170)
 
 
@@ -128,3 +132,25 @@ def long_tail_is_not_calm(cluster):
         f"in 150 s the controller changed {elections} times, brokers lagged {lags} times, and up to {max(lacking)} of 18 partitions lacked a copy"
     )
     return verdict(wires, writers, unrest)
+
+
+@case(in_memory=True)
+def round_trips_of_a_second_cost_only_time(cluster):
+    """Six brokers with TLS. The controller's rack loses power and returns, and then all are cut off for 5 s. The control has 2 ms."""
+    use_tls(cluster, 6)
+    wires, writers = wired(cluster, 6, 6)
+    round_trip_ms = 1000 if FAULT else 2
+    wires.ways(round_trip_ms), time.sleep(10)
+
+    def unless_mended(fault, mend=lambda: None):
+        since = now()
+        time.sleep(20)
+        gap = max(writers.gaps(since).values())
+        mend()
+        is_whole = until(60, lambda: short(cluster) == (0, 6))
+        return gap > 15 and f"after {fault} a partition took no write for {gap} s" or not is_whole and f"after {fault} copies are lacking"
+
+    wires.power_off(*(rack := rack_of(cluster, until(10, cluster.controller))))
+    wrong = unless_mended("a rack's loss", lambda: wires.power_on(*rack))
+    wires.ways(round_trip_ms, loss=1), time.sleep(5), wires.ways(round_trip_ms)
+    return verdict(wires, writers, wrong or unless_mended("a cut"))
