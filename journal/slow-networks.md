@@ -31,7 +31,7 @@ Voters time their pings. The others time SWIM's pings and their questions for th
 | Expect spikes of 20 times the usual everywhere | At 80 ms a lost rack took 1.5 s to notice, where a test allows 1 s. A rack now expects six times, and a dark rack counts as the loss of its voters. |
 | Count every late pong as a spike | Wrong. Brokers that start slowly, or stall, made a rack's loss on a quick network take 950 ms in place of 250. A spike counts only if the peer's kernel was silent too. |
 | Discard pongs after any accepted TCP probe | Wrong. On a slow network the probes' answers and the pongs are interleaved, so a jump to 550 ms was learnt late, and a broker was sidelined for it. |
-| Let the controller excuse all lateness by its own measure | Wrong. A controller with a narrow link finds every peer slow, and so excused itself for 4.8 s. Its own lateness now counts if the reporter finds the others prompt. At first "prompt" was less than the usual round trip, and the long tail then sidelined the controller twice in 150 s. |
+| Let the controller excuse all lateness by its own measure | Wrong. A controller with a narrow link finds every peer slow, and so excused itself for 4.8 s. Its own lateness now counts if the reporter finds the others prompt. "Prompt" is under 20 ms. With the usual round trip, or a quarter of it, the long tail sidelined the controller once or twice in 150 s, since its own spike raises that. |
 | Double every repeat from the round trip | Not done for registrations, resignations, claims and health reports. Their receivers believe them for a fixed 0.5 to 2.5 s, so slower repeats would break them. |
 
 ## In the simulator
@@ -48,3 +48,22 @@ These are seconds until every partition has committed two more writes, with five
 | 250 ms | 4.8 to 8.6 | 5 | 3.6 |
 | 550 ms | 8.6 to 9.1 | 11 | 6.8 |
 | 1,000 ms | 11.8 to 13.9 | 20 | 11.2 |
+
+## Who gets a core, and a bounded turn
+
+The data thread makes itself 3 steps nicer, and its I/O threads, deciders and disk threads inherit that. Background threads go from 5 to 8. The control thread keeps the niceness of the process, so it has twice their weight and needs no privilege.
+We chose a small step, since a busy client in the same cgroup gains on the data threads by as much. **Neither the gain nor that cost has been measured:** the machine had a load of over 100 throughout.
+
+At full size one turn had 21,511 inputs, and the controller lost its office. A turn now handles 256 letters that no election, fence or registration depends on, and the rest wait (`node/src/control/backlog.rs`).
+They are still read and decoded at once, and reports that come as datagrams are not put off. So the turn is shorter under a flood, and not strictly bounded. The simulator charges for inputs that are put off too, so no script shows the gain.
+
+## A frozen rack, and a dark one
+
+We looked for evidence that tells them apart within 200 ms, and found none that a broker has. Both ignore pings, TCP probes and ARP, since one kernel answers all three. A switch notices a dead port, but tells no host.
+A router's "host unreachable" follows its own ARP time-out of seconds, for both. So [the bug](bugs/frozen-rack-loses-leaders.md) stays open. Nothing new was measured for it.
+
+## What is left
+
+- A controller whose own link is slow keeps its leaders if other brokers' answers take over 20 ms and its own under 2 s.
+- A link's limit on unacknowledged bytes follows the round trip only as of when the link was made.
+- A rack that alone is far away stretches elections, but not what its followers may lag. It is treated as slow.

@@ -108,7 +108,7 @@ mod tests {
             let late =
                 vec![LatePeer { id: me, incarnation: Incarnation(1), lateness: Lateness::Overdue, lag }];
             let mut report = PeerHealth { late, ..PeerHealth::default() };
-            report.excuse(RoundTrip::of(ms(200), ms(900)), me);
+            report.excuse(RoundTrip::of(ms(900), ms(900)), me);
             report.late.is_empty()
         };
         assert_eq!([4, 104].map(is_excused), [false, true]);

@@ -51,10 +51,10 @@ impl RoundTrip {
         (self.usual * TIMES_FOR_A_RACK).clamp(self.spike, self.longest)
     }
 
-    /// Whether a network with this round trip could not keep all answers within that time. A few spikes raise the usual one
-    /// to several times the median.
+    /// Whether a network with this round trip could not keep all answers within that time. A spike on a broker's own link
+    /// raises its usual one to many times the median, so only answers as on a quick network show that.
     pub fn is_belied_by(self, longest_answer: Duration) -> bool {
-        longest_answer < self.usual.min(SMALL_SPIKE).max(self.usual / 4)
+        longest_answer < self.usual.min(2 * QUICK)
     }
 
     /// What a question and its answer take if they need a new connection.
