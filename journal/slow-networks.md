@@ -29,7 +29,7 @@ Voters time their pings. The others time SWIM's pings and their questions for th
 |---|---|
 | Only remember spikes | Not built. The first spike looks like a dead controller. In the check's weather the longest so far doubles about three times, and one time in nine that falls on the controller. |
 | Expect spikes of 20 times the usual everywhere | At 80 ms a lost rack took 1.5 s to notice, where a test allows 1 s. A rack now expects six times, and a dark rack counts as the loss of its voters. |
-| Count every late pong as a spike | Wrong. Brokers that start slowly, or stall, made a rack's loss on a quick network take 950 ms in place of 250. A spike counts only if the peer's kernel was silent too. |
+| Count every late pong as a spike | Wrong. Brokers that start slowly, or stall, made a rack's loss on a quick network take 950 ms in place of 250. A spike counts only if the peer's kernel was silent too, or a later pong has overtaken it. |
 | Discard pongs after any accepted TCP probe | Wrong. On a slow network the probes' answers and the pongs are interleaved, so a jump to 550 ms was learnt late, and a broker was sidelined for it. |
 | Let the controller excuse all lateness by its own measure | Wrong. A controller with a narrow link finds every peer slow, and so excused itself for 4.8 s. Its own lateness now counts if the reporter finds the others prompt. "Prompt" is under 20 ms. With the usual round trip, or a quarter of it, the long tail sidelined the controller once or twice in 150 s, since its own spike raises that. |
 | Double every repeat from the round trip | Not done for registrations, resignations, claims and health reports. Their receivers believe them for a fixed 0.5 to 2.5 s, so slower repeats would break them. |

@@ -12,6 +12,6 @@
 
 **The fix.** A dial begins an attempt every 500 ms, keeps the earlier ones open for 3 s, and takes the first that connects. Voters greet each other with every heartbeat. The quorum's waits grow by the measured round trip. The status advises no take-over from voters that answer pings, nor in the first 15 s without a controller on a slow network. See [slow-networks](../slow-networks.md).
 
-**The test.** The cases `idle-voters-cannot-elect` and `short-cut-is-never-mended` fail on 0.5.0. `the_controllers_rack_is_lost_and_returns` and `a_cut_of_five_seconds_between_all_brokers_is_mended` run round trips of up to 1 s with the five of TLS, and fail with the old rule for connects.
+**The test.** The cases `idle-voters-cannot-elect` and `short-cut-is-never-mended` fail on 0.5.0. `round-trips-of-a-second-cost-only-time` has real TLS at 1 s. `the_controllers_rack_is_lost_and_returns` and `a_cut_of_five_seconds_between_all_brokers_is_mended` run round trips of up to 1 s with the five of TLS, and fail with the old rule for connects.
 
 **The cost.** Up to seven sockets for each dead machine that is being dialled, and twelve small messages a second among five voters. A broker that has just started names no take-over for 2.5 s.

@@ -42,11 +42,12 @@ pub struct PeerHealth {
 }
 
 impl PeerHealth {
-    /// Drops what the network alone can explain. If the link of the broker that has measured that is slow, every peer seems so to
+    /// Drops lateness beside the others that a spike can explain. If the link of the broker that has measured that is slow, every peer seems so to
     /// it. So its own lateness is not excused where the reporter finds the others prompt.
     pub fn excuse(&mut self, round_trip: RoundTrip, measured_by: BrokerId) {
         self.late.retain(|&LatePeer { id, lag, .. }| {
-            lag.took > round_trip.longest || id == measured_by && round_trip.is_belied_by(lag.others_took)
+            lag.took > lag.others_took + round_trip.longest
+                || id == measured_by && round_trip.is_belied_by(lag.others_took)
         });
     }
 }

@@ -172,6 +172,8 @@ impl FailureMonitor {
         if watch.is_knocked_at() {
             self.next_review = now;
         }
+        // A process answers in order, so only the network can have held this one up.
+        let is_overtaken = pinged + BEAT * 2 < watch.answered_up_to;
         let is_prompt = watch.handle_pong(now, from.incarnation, pinged, stall, self.network.longest);
         let were_we_awake = pinged >= self.woke && now - self.reviewed <= BEAT * 2;
         if let Some(rack) = self.racks.get_mut(rack_of(&self.image, from.id)) {
@@ -182,7 +184,7 @@ impl FailureMonitor {
         }
         if is_prompt && were_we_awake {
             network.sample(now, from.id, now - pinged);
-            if pinged >= watch.woke {
+            if is_overtaken || pinged >= watch.woke {
                 network.sample_spike(now, from.id, now - pinged);
             }
         }
