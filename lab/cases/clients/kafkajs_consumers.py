@@ -68,7 +68,7 @@ def uncommitted_kafkajs_keeps_a_dead_follower(cluster):
     return stuck("killed")
 
 
-@case(fails="got no record for 60 s")
+@case
 def tuned_kafkajs_keeps_a_dead_follower(cluster):
     """P109. The same, with `maxBytes` too."""
     cluster.grow(3), place(cluster, "t", [1, 2, 3])
@@ -167,7 +167,7 @@ def reset(cluster, broker):
     subprocess.run(f"{cluster.inside(broker)} ss -K -t state connected sport = :9092", shell=True, capture_output=True)
 
 
-@case(fails="the application has ended with an uncaught RangeError", flaky=True)
+@case
 def probe_ends_consumers_of_kafkajs(cluster):
     """P56, P59. Clients' connections to one broker after another are reset. Nothing is aimed."""
     cluster.sync_ms = dict.fromkeys((1, 2, 3), 10)

@@ -11,9 +11,11 @@ from shoal_rig.codec import METADATA, pack, string, view
 from shoal_rig.shell import sh, until
 from support.commands import addresses
 from support.groups import coordinator
-from support.paths import PROGRAMS, TARGET
-from support.placement import hand_over, lay_out, lead, place
-from support.rig import FAULT, ask, case, connect
+from support.paths import NODE, PROGRAMS, TARGET
+from support.placement import hand_over, lay_out, lead, place, shown_leader
+from support.proxy import DOOR, LOSE_REQUEST, Proxy, once
+from support.requests import PRODUCE
+from support.rig import FAULT, ask, case, connect, host
 from support.stock_clients import kafkajs, pour
 
 TRANSACT_AFTER_A_MOVE = "transaction().then(it => it.send({{ topic: 't', messages: {} }}).then(() => it.commit()))"
@@ -126,14 +128,14 @@ def split_sends_through(cluster, stop):
     return wrong and f"confirmed records are lost, or sends fail for no reason: {wrong}"
 
 
-@case(fails="confirmed records are lost", flaky=True)
+@case
 def split_sends_lose_records_in_a_rolling_restart(cluster):
     """P2. Seven producers of KafkaJS write with and without keys, idempotence and parallel sends, while each broker is restarted.
     Each must go on, and one that sends a record at a time must see no error."""
     return split_sends_through(cluster, cluster.stop)
 
 
-@case(fails="confirmed records are lost", flaky=True)
+@case
 def split_sends_lose_records_in_crashes(cluster):
     """The same, but the brokers are killed."""
     return split_sends_through(cluster, lambda broker: (cluster.end(broker), time.sleep(3)))
@@ -197,19 +199,19 @@ def idempotent_kafkajs_skips_records(cluster):
     return kafkajs_loses_records(cluster, cluster.stop, "idempotent")
 
 
-@case(fails="confirmed records are not in the log", flaky=True)
+@case
 def thinly_split_send_loses_records(cluster):
     """They are stopped cleanly, and each of six brokers leads one partition."""
     return kafkajs_loses_records(cluster, cluster.stop, brokers=6)
 
 
-@case(fails="confirmed records are not in the log", flaky=True)
+@case
 def thinly_split_send_skips_records(cluster):
     """The same, but they are killed."""
     return kafkajs_loses_records(cluster, lambda broker: (cluster.end(broker), time.sleep(3)), brokers=6)
 
 
-@case(ci=True, fails="the send was confirmed, and")
+@case(ci=True)
 def one_move_tears_a_thinly_split_send(cluster):
     """P2. Each of three brokers leads one partition, and each send goes to all three. One leader moves between two sends."""
     cluster.grow(3), lay_out(cluster, "t", [1, 2, 3], [2, 3, 1], [3, 1, 2])
@@ -251,7 +253,7 @@ def send_to_two_topics_loses_records(cluster):
     return said == "ok" and missing and f"the send was confirmed, and {missing} are not in the log"
 
 
-@case(fails="are not in the log", flaky=True)
+@case
 def bystander_lets_a_split_send_lose_records(cluster):
     """P2. Brokers 1 and 2 each lead two partitions of t, and get both in each send. Twelve producers have also written
     to a topic at broker 3. One leader of t moves. In the control they write only to t."""
@@ -315,7 +317,7 @@ def loses_records(cluster, transact):
     return missing and f"{len(confirmed)} transactions were committed, and {missing} are not in the log"
 
 
-@case(fails="transactions were committed, and")
+@case(ci=True)
 def kafkajs_commits_half_a_split_send(cluster):
     """P2. One leader moves between two transactions, with every broker up. In the control nothing moves."""
     transact = transactional(cluster, 3)
@@ -410,3 +412,34 @@ def kafkajs_is_named_in_the_log(cluster):
     pour(cluster, "t", 3, 10)
     named = re.findall(r'client id "(\w+)" writes as KafkaJS', (cluster.folder / "1.log").read_text())
     return named != ["pings", "bills"] and f"the log names {named}"
+
+
+STRADDLING_SENDER = """const [seed, slow, clientId] = process.argv.slice(1), net = require('net')
+const socketFactory = ({ host, port, onConnect }) => {
+  const socket = new net.Socket().on('connect', onConnect)
+  return setTimeout(() => socket.connect({ host, port }), host == slow ? 5000 : 0), socket
+}
+const options = { brokers: [seed], clientId, socketFactory, connectionTimeout: 9000, logLevel: 0 }
+const producer = new (require('kafkajs').Kafka)(options).producer({ metadataMaxAge: 500 })
+const to = topic => ({ topic, messages: [{ partition: 0, value: topic }] })
+producer.connect().then(async () => {
+  const both = producer.sendBatch({ topicMessages: [to('t'), to('other')] })
+  console.log('sending'), await new Promise(done => setTimeout(done, 4000))
+  await producer.send(to('other')), await both, console.log('ok'), process.exit()
+})"""
+
+
+@case(fails="the call was confirmed, and t has no record")
+def send_to_two_topics_straddles_two_gateways(cluster):
+    """P2. A sendBatch() to two topics takes 5 s to connect to its gateway. Meanwhile that loses its leaderships, and a second
+    send brings new metadata. The first request to it is then lost. In the control it is not."""
+    proxy = Proxy(cluster)
+    lay_out(cluster, "t", [1, 2, 3]), lay_out(cluster, "other", [2, 3, 1]), lay_out(cluster, "both", [1, 2], [2, 1])
+    name = next(it for it in map("p{}".format, range(99)) if shown_leader(3, "both", it, DOOR) == 1)
+    proxy.faults[name] = once(PRODUCE, 1, lambda: time.sleep(0.5) or FAULT and LOSE_REQUEST)
+    line = ["node", "-e", STRADDLING_SENDER, f"{host(3)}:{DOOR}", host(1), name]
+    sender = subprocess.Popen(line, env=os.environ | NODE, text=True, stdout=subprocess.PIPE)
+    assert sender.stdout.readline() == "sending\n"
+    time.sleep(0.5), lead(cluster, [2, 1, 3])
+    assert sender.stdout.readline() == "ok\n"
+    return not cluster.read("t") and "the call was confirmed, and t has no record"

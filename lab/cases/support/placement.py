@@ -11,7 +11,7 @@ from shoal_rig.shell import sh, until
 from support.batches import ONE, WEEK_MS
 from support.commands import must, run_at, status
 from support.requests import in_sync, produce_body, produce_frame
-from support.rig import FAULT, ask, connect, host, hundred_records
+from support.rig import FAULT, ask, connect, frame, host, hundred_records
 
 SEEDS = ",".join(f"{host(broker)}:9092" for broker in (1, 2, 3))
 VOTERS, OTHERS = [1, 2, 3, 4, 5], [6, 7, 8]
@@ -190,3 +190,12 @@ def move(cluster, topic, replicas):
     listed = pack(f"b{len(replicas)}i", len(replicas) + 1, *replicas)
     ask(replicas[0], 45, 0, pack("bib", 0, 5000, 2) + compact_string(topic) + pack("bi", 2, 0) + listed + bytes(3))
     assert until(40, lambda: cluster.layout(topic) == (replicas[0], replicas)), "the partition did not move"
+
+
+def shown_leader(broker, topic, client, port=9092):
+    """The leader of the topic's first partition, as KafkaJS with this client id is told it."""
+    with connect(broker, port) as link:
+        reply = call(link, frame(3, 6, pack("i", 1) + string(topic) + b"\0", client))
+    reply.take("i"), reply.array(lambda: (reply.take("i"), reply.string(), reply.take("i"), reply.string()))
+    reply.string(), reply.take("iih"), reply.string(), reply.take("?")
+    return dict(reply.array(lambda: (reply.take("2xii"), reply.numbers(), reply.numbers(), reply.numbers())[0]))[0]

@@ -56,6 +56,8 @@ reasons! {
     /// The response cannot be encoded, or is too long to follow a probe.
     Unanswerable = "unanswerable",
     AuditLogFull = "audit_log_full",
+    /// A leader to which this broker had passed its requests on has hung up.
+    LeaderHungUp = "leader_hung_up",
 }
 
 /// How many connections have ended since the broker started, for each reason.
@@ -85,7 +87,7 @@ impl Connections {
         if reason != Reason::Gone {
             tracing::debug!(client = %connection.origin.address, "closing a connection: {reason:?}");
         }
-        self.closed.0[reason as usize] += 1;
+        self.closed.0[reason as usize] += u64::from(!id.is_tunnel());
         self.take_delayed(id);
         self.timers.cancel_all(id);
         self.throttles.release(id);
