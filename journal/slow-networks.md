@@ -37,7 +37,7 @@ Voters time their pings. The others time SWIM's pings and their questions for th
 ## In the simulator
 
 `Setup::trips_to_connect` makes control messages wait for a connection, whose handshake needs a turn of each control thread at every step. A connection breaks when its bytes go unacknowledged. `Setup::input_cost` charges each input of a control thread.
-Every seed has three or five trips. Scripts have none unless they ask, so that their timings stay as they were. Seeds draw round trips of up to 1 s, and the check of liveness no longer excuses those, nor starved voters.
+Every seed has three or five trips. Scripts have none unless they ask, so that their timings stay as they were. Seeds draw round trips of up to 1 s, and the check of liveness no longer excuses those, nor voters that wait up to 500 ms for each turn.
 
 The first script found a cause that neither the check nor we had read: a new link was hung up on for the silence of the last one.
 
@@ -64,6 +64,7 @@ A router's "host unreachable" follows its own ARP time-out of seconds, for both.
 
 ## What is left
 
+- Voters whose every turn takes seconds [still elect nobody](bugs/no-controller-unexplained.md).
 - A controller whose own link is slow keeps its leaders if other brokers' answers take over 20 ms and its own under 2 s.
 - A link's limit on unacknowledged bytes follows the round trip only as of when the link was made.
 - A rack that alone is far away stretches elections, but not what its followers may lag. It is treated as slow.

@@ -1,8 +1,14 @@
 # no-controller-unexplained
 
-**Status:** fixed. **Kind:** C.
+**Status:** open, no time. **Kind:** C.
 
-**The bug,** in 0.5.0. Voters that got the processor only once a second or less could leave brokers without a controller for over 25 s.
+**Feature:** failover. **Title:** Voters that are starved of CPU can leave the cluster without a controller.
+
+**What is left:** Voters that get the processor only once a second or less can leave brokers without a controller for over 25 s, as in one run of 1,000 brokers on one machine. Give the voters CPU of their own. `starvation::voters_whose_turns_take_seconds_give_word_of_a_controller` is expected to fail.
+
+**Met:** in overload.
+
+**Test:** `voters_whose_turns_take_seconds_give_word_of_a_controller`.
 
 **Found by:** a run of 1,000 brokers, before the survey of `a6a1108` listed it.
 
@@ -13,6 +19,6 @@ Our reading is that a round trip between two such voters outlasts the limits of 
 
 On separate machines, [300 brokers at 16 times the target's rate](../where-the-time-goes.md#more-load-until-it-breaks) took 12.6 s to elect a controller and 16.8 s to fence a lost rack. Connects between living brokers then often ran into their fixed 500 ms.
 
-**The fix.** Connects are no longer given up, and the limits of silence grow by [the measured round trip](../slow-networks.md), which includes the waits for a core. Data threads give way to the control thread.
-
-**The test.** `voters_whose_turns_take_seconds_give_word_of_a_controller` was expected to fail, and passes. The runs of 300 and of 1,000 brokers have not been repeated.
+**After 0.5.0.** Connects are no longer given up, waits grow by [the measured round trip](../slow-networks.md), and data threads give way to the control thread. That should mend the run of 300 brokers, which was not repeated.
+It does not mend the script: a voter takes no measure from a turn that was late itself, so one whose every turn is late stretches nothing. It then also advises a take-over. To try next: count a voter's own gaps between turns as part of its round trip.
+We once listed this as fixed. The script had stopped failing *with its expected words*, since a stricter check of liveness failed first, and we took that for a pass.

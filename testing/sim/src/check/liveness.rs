@@ -252,6 +252,8 @@ impl World {
         self.process(broker).is_some_and(runs)
             && machine.metadata_lag.is_zero()
             && self.now >= self.hears_the_past_until(broker)
+            // A round trip waits for a turn at each end.
+            && machine.starvation.is_none_or(|it| 2 * it.wait <= SLOW_NETWORK)
             && machine.devices.iter().all(|device| device.is_well())
     }
 

@@ -152,8 +152,9 @@ fn starved_voters_fence_nobody_for_a_stall_or_for_a_cut_that_spares_one_of_them(
     }
 }
 
-/// `journal/bugs/no-controller-unexplained.md`. Every voter that is left runs, and answers in the end.
+/// A known bug: `journal/bugs/no-controller-unexplained.md`. Every voter that is left runs, and answers in the end.
 #[test]
+#[should_panic(expected = "starved voters give word of a controller")]
 fn voters_whose_turns_take_seconds_give_word_of_a_controller() {
     starved(Starvation { wait: ms(2000), per_kilobyte: ms(0) }, async |sim, controller| {
         sim.rack_of(controller).into_iter().for_each(|broker| sim.cut_power(broker));
