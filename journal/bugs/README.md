@@ -366,9 +366,9 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [new-leader-of-a-newly-tiered-topic-needs-the-store](new-leader-of-a-newly-tiered-topic-needs-the-store.md),
   [new-producer-waits-for-a-partition-with-nothing-open](new-producer-waits-for-a-partition-with-nothing-open.md),
   [new-topics-stall-a-group-with-patterns](new-topics-stall-a-group-with-patterns.md), [new-voter-is-not-answered](new-voter-is-not-answered.md),
-  [no-controller-unexplained](no-controller-unexplained.md), [no-start-without-room](no-start-without-room.md), [nobody-fences](nobody-fences.md),
-  [nobody-freezes](nobody-freezes.md), [odd-answer-to-a-deletion-ends-brokers](odd-answer-to-a-deletion-ends-brokers.md),
-  [odd-session-hangs-broker](odd-session-hangs-broker.md), [old-broker-answers-a-detour](old-broker-answers-a-detour.md),
+  [no-start-without-room](no-start-without-room.md), [nobody-fences](nobody-fences.md), [nobody-freezes](nobody-freezes.md),
+  [odd-answer-to-a-deletion-ends-brokers](odd-answer-to-a-deletion-ends-brokers.md), [odd-session-hangs-broker](odd-session-hangs-broker.md),
+  [old-broker-answers-a-detour](old-broker-answers-a-detour.md),
   [older-sarama-fails-its-transaction-after-an-abort](older-sarama-fails-its-transaction-after-an-abort.md),
   [one-cut-link-holds-readers-past-the-time-out](one-cut-link-holds-readers-past-the-time-out.md),
   [one-cut-link-stops-dead-letters](one-cut-link-stops-dead-letters.md),
