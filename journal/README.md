@@ -55,6 +55,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [split-sends](split-sends.md): a split send of KafkaJS fails rather than being retried.
 - [batch-table](batch-table.md): one table says whether a batch is new, a retry or refused.
 - [cost-of-the-later-fixes](cost-of-the-later-fixes.md): what the fixes after 0.3.0 cost, on three loads.
+- [default-bounds](default-bounds.md): each default bound beside the brief's size, and the three that have no room.
 - [producer-budget](producer-budget.md): forgetting producers without storing a retry twice, and what else grows.
 - [full-disks](full-disks.md): keeping the room that it takes to make room.
 - [compaction](compaction.md): in slices, beside the old segments, and in one copy however many keys there are.

@@ -44,3 +44,26 @@ and two leaders that share a round trip keep whatever shares they have. A small 
 | `TCP_NOTSENT_LOWAT` in place of looking at the backlog | It changes how quick links are written, and we had no such link to measure. |
 
 **A trap at the disk.** With a first limit of 256 KiB, a burst on disks with syncs of 100 ms settled at 15 MB a second, where it had passed at several times that. The WAL judges its disk by the frames that it has been given, and the old burst of 64 MiB had hidden that. Hence the 8 MiB.
+
+## Where it stands
+
+The cases of `lab/cases/produce/threefold_load.py` are the first two rows. All are single runs of 50 s on that crowded machine, so they show orders and not percents.
+
+| Three times the limit | Acknowledged | Longest light write | In 0.5.0 |
+|---|--:|--:|---|
+| 40 Mbit/s, all brokers lead | 0.87 to 0.91 | 1.9 s | 0.00, and 18 leaders moved |
+| The same, one leader | 0.98 | 0.9 s | 0.04, and 5 leaders moved |
+| 200 Mbit/s | 0.95 | 1.1 s | |
+| Two Java producers, whose five batches in flight never fill the link | 0.8 | 0.4 s | |
+| Queues of 1 s, and a round trip of 40 ms | 0.82 | 3.8 s | |
+| Only the followers' syncs take 300 ms | 12 MB a second | 2.9 s | None; 2,003 refusals |
+| **All syncs take 300 ms** | **5.3 MB a second** | 1.9 s | 9.4, with no refusal |
+| **10 Mbit/s; nine brokers at 20; 20 at a round trip of 300 ms** | **0.73; 0.79; 0.36** | **Gaps of 21, 12 and 26 s** | |
+
+The last row is [an open bug](bugs/large-batches-outlast-narrow-links.md). The one before it is a cost. By reading, the WAL takes a disk that has become slow for saturated, and allows it a backlog of 300 ms, which is one sync. 0.5.0 overshot that with its first 64 MiB, and fell towards the same rate.
+The run with queues of 1 s had two elections, before the waits for peers followed the round trip. A shortage of cores was not tried.
+
+After a machine's outage of 20 s at 37% of the limit, the backlog of 2,200 records was gone within 20 s of its return, and every copy was in sync within 30 s.
+
+On loopback, with data in memory, both releases kept up with 300 MB a second of large records, and with 150,000 small ones, in three runs each. The median small write took 69 to 88 ms where 0.5.0 took 40 to 50, on cores that other work kept full.
+That build also had the changes to the control threads, and we did not tell the two apart. No quiet machine was measured.

@@ -39,7 +39,7 @@ fn a_flood_of_producer_ids_stays_within_the_budget_and_no_retry_is_stored_twice(
             assert_within_budget(cluster, broker);
         }
         assert_retries_are_safe(cluster, &probe, &steady, &brief);
-        cluster.await_status(0, &["refusing some writes after evicting producers"]);
+        cluster.await_status(0, &["Degraded", "refusing some writes after evicting producers"]);
         wait_for("it is counted", || {
             cluster.metric(LEADER, "shoal_refused_after_eviction_total").filter(|&it| it > 0.0)
         });
@@ -56,8 +56,9 @@ fn a_flood_of_producer_ids_stays_within_the_budget_and_no_retry_is_stored_twice(
         cluster.await_ready();
         let mut probe = assert_retries_are_safe(cluster, &probe, &steady, &brief);
 
-        // An evicted producer that has nothing to retry notices nothing.
+        // An evicted producer that has nothing to retry only shows that this batch is its earliest.
         let next = idempotent_batch(BRIEF, 1);
+        assert_eq!(probe.write_batch(cluster, next.clone()), Err(ResponseError::RequestTimedOut));
         let offset = probe.write_batch(cluster, next.clone());
         assert!(offset.is_ok() && probe.write_batch(cluster, next) == offset);
     });

@@ -51,7 +51,7 @@ fn a_leader_whose_own_load_fills_its_link_stays() {
     });
 }
 
-/// A WAL takes 8 MB at once.
+/// The limit is about what these disks stored when nothing was held back, and thousands of writes were refused.
 #[test]
 fn a_flood_is_held_back_for_disks_that_only_the_followers_have() {
     apart_on(usual(8), async |sim| {
