@@ -53,6 +53,8 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [storage-recovery](storage-recovery.md): after any crash, a state that the store once had.
 - [mending](mending.md): damage as ranges, mended in place from any copy.
 - [split-sends](split-sends.md): a split send of KafkaJS fails rather than being retried.
+- [gateway](gateway.md): KafkaJS is shown one broker instead, which passes its requests on.
+- [overtaking-sends](overtaking-sends.md): a send of KafkaJS waits for the retry whose sequence it would take.
 - [batch-table](batch-table.md): one table says whether a batch is new, a retry or refused.
 - [cost-of-the-later-fixes](cost-of-the-later-fixes.md): what the fixes after 0.3.0 cost, on three loads.
 - [default-bounds](default-bounds.md): each default bound beside the brief's size, and the three that have no room.
@@ -151,6 +153,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [check-of-clients-0.5.0](check-of-clients-0.5.0.md): one of stock clients, their groups and their admin calls.
 - [check-of-founding-and-copies](check-of-founding-and-copies.md): one of founding, copied folders, upgrades and listeners.
 - [check-of-fences-and-clients](check-of-fences-and-clients.md): one of late requests, passwords and quotas.
+- [check-of-late-requests](check-of-late-requests.md): one of repeats as proof, with every stock client, and of retention on full disks.
 - [check-of-one-round-and-transfers](check-of-one-round-and-transfers.md): one of writes in one round, transfers, reads at followers, erasure and the policy of health.
 - [first-series](first-series.md): every benchmark run before the first release.
 - [release-0.4.0](release-0.4.0.md): the last checks, what failed in them, and what was not run.
@@ -236,6 +239,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [check-of-every-promise](check-of-every-promise.md): the last check before 0.3.0, every case, and telling starvation from faults.
 - [check-of-share-groups](check-of-share-groups.md): queues through faults, compaction, lost logs and standbys.
 - [check-of-mended-queues](check-of-mended-queues.md): the fixes to share groups and rights, on real processes.
+- [check-of-what-copies-claim](check-of-what-copies-claim.md): the fixes to mirrors and backups, through drills, alarms, clones and an upgrade.
 - [check-of-several-deciders](check-of-several-deciders.md): stock clients under faults, with deciders on threads, an upgrade, and groups that change their protocol.
 - [check-of-moving-deciders-and-the-upgrade](check-of-moving-deciders-and-the-upgrade.md): deciders that leave and come home under faults, the whole upgrade from 0.4.0, and why groups stand still.
 - [check-of-clients-0.5.0](check-of-clients-0.5.0.md), [check-of-tools-0.5.0](check-of-tools-0.5.0.md): the second independent check of 0.5.0.

@@ -11,8 +11,9 @@ use std::collections::{BTreeSet, VecDeque};
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use bytes::Bytes;
 use rustc_hash::FxHashMap;
-use shoal_base::{BrokerId, Frame, Moment, ProducerOwner, prefetch_value};
+use shoal_base::{BrokerId, Frame, Moment, ProducerOwner, TunnelClient, prefetch_value};
 use shoal_groups::Tick;
 use shoal_kafka_codec::messages::{ApiKey, ApiVersionsRequest};
 use shoal_kafka_codec::{Encodable, Header, Writer};
@@ -23,10 +24,10 @@ use self::closing::Closed;
 pub(crate) use self::closing::Reason;
 use self::delayed::Timers;
 pub(crate) use self::delayed::{Awaited, Delayed, Timer};
-pub(crate) use self::profile::{ClientProfile, FetchHabits};
+pub(crate) use self::profile::{ClientProfile, FetchHabits, PRODUCE_OF_KAFKAJS};
 use crate::admin::{ReadIndexWait, unconfirmed};
 use crate::client_presence::{ClientPresence, Point, Probe};
-use crate::data::{FetchNotes, Gaps, GivenUp, SplitSender};
+use crate::data::{FetchNotes, Gaps, GivenUp, Rewinds, SplitSender};
 use crate::failure::Failure;
 use crate::lists::Listed;
 use crate::quotas::{Limits, Throttle, Throttles};
@@ -37,6 +38,8 @@ use crate::{Output, Request};
 const MISROUTED_MAY_STAY: Duration = Duration::from_secs(1);
 /// Of a request and its answer together. Below this, building the answer takes about a millisecond at most.
 const LARGE_ANSWER_BYTES: usize = 32 << 10;
+/// A correlation id that KafkaJS gives no request, and no body.
+pub const ANSWER_TO_NOTHING: &[u8] = &(-1_i32).to_be_bytes();
 /// Kafka's name for the user of a client that does not authenticate.
 pub(crate) const ANONYMOUS: &str = "ANONYMOUS";
 
@@ -114,8 +117,13 @@ struct Connection {
 /// What other requests than ordinary writes leave for their connection's later ones.
 #[derive(Default)]
 pub(crate) struct Notes {
+    /// See [`shoal_partitions::ExplicitFlow::opened`].
+    pub opened: i64,
+    /// Of its first request.
+    pub client_id: crate::request::ClientId,
     pub read_index_wait: ReadIndexWait,
     pub split_sender: SplitSender,
+    pub rewinds: Rewinds,
     pub fetches: FetchNotes,
     /// The group coordinator of which it was last told, if it must hear when that is fenced.
     pub referred_to: Option<BrokerId>,
@@ -175,7 +183,7 @@ impl Connections {
             limits: None,
             gaps: Gaps::default(),
             given_up: GivenUp::default(),
-            notes: Box::default(),
+            notes: Box::new(Notes { opened: now.at.micros(), ..Notes::default() }),
             fence: Box::new(ClientPresence::new(now)),
             has_sent_first_byte: false,
             asked: 0,
@@ -190,12 +198,13 @@ impl Connections {
     }
 
     pub fn len(&self) -> usize {
-        self.open.len()
+        self.open.keys().filter(|it| !it.is_tunnel()).count()
     }
 
     pub fn addresses_if_changed(&mut self) -> Option<Vec<SocketAddr>> {
-        std::mem::take(&mut self.has_changed)
-            .then(|| self.open.values().map(|it| it.origin.address).collect())
+        std::mem::take(&mut self.has_changed).then(|| {
+            self.open.iter().filter(|it| !it.0.is_tunnel()).map(|(_, it)| it.origin.address).collect()
+        })
     }
 
     /// `None` if we have closed the connection since the request was read, or do so now.
@@ -218,6 +227,9 @@ impl Connections {
         connection.look_up_quotas(&self.throttles, &request.client_id);
         connection.has_shown_purpose |= !is_for_strangers(header.key) && header.key != ApiKey::Metadata;
         connection.profile.note_request(request, connection.asked == 0);
+        if connection.asked == 0 {
+            connection.notes.client_id = request.client_id.clone();
+        }
         let turn = connection.asked;
         connection.asked += 1;
         let present_at = read_index.map_or(0, |_| connection.fence.present_at());
@@ -264,6 +276,34 @@ impl Connections {
         }
     }
 
+    pub fn note_shown_a_gateway(&mut self, id: ConnectionId) {
+        self.open.get_mut(&id).into_iter().for_each(|it| it.profile.note_shown_a_gateway());
+    }
+
+    /// What a leader must know to treat a tunnel as this connection.
+    pub fn as_client_of_tunnels(&self, id: ConnectionId) -> Option<TunnelClient> {
+        self.open.get(&id).map(|it| TunnelClient {
+            address: it.origin.address,
+            user: it.logged_in_as.clone().or_else(|| it.origin.certificate.clone()),
+            client_id: it.notes.client_id.to_vec(),
+            has_asked_for_versions: it.profile.has_asked_for_versions(),
+            index_at_opening: it.fence.opened.index,
+            opened: it.notes.opened,
+        })
+    }
+
+    pub fn note_tunnel(&mut self, id: ConnectionId, has_asked_for_versions: bool, opened: i64) {
+        let profile = ClientProfile::of_tunnel(has_asked_for_versions);
+        self.open.get_mut(&id).into_iter().for_each(|it| (it.profile, it.notes.opened) = (profile, opened));
+    }
+
+    /// For a leader that asks whether the client of its tunnel is still there.
+    pub fn probe_anew(&mut self, id: ConnectionId, now: Moment) {
+        if let Some(shows) = self.fence(id).map(|it| it.present) {
+            self.probe(id, Probe::of_presence(shows, now));
+        }
+    }
+
     pub fn is_open(&self, id: ConnectionId) -> bool {
         self.open.contains_key(&id)
     }
@@ -281,8 +321,14 @@ impl Connections {
     pub fn probe(&mut self, id: ConnectionId, probe: Probe) {
         let Some(connection) = self.open.get_mut(&id).filter(|it| it.awaits_answer()) else { return };
         connection.fence.add_probe(probe);
-        let sends = probe.sends_first_byte && !std::mem::replace(&mut connection.has_sent_first_byte, true);
-        self.outputs.push(Output::Probe(id, sends.then(Frame::first_byte)));
+        let frame = match probe.sends_first_byte && !id.is_tunnel() {
+            true if connection.profile.keeps_torn_answers() => {
+                Some(Bytes::from_static(ANSWER_TO_NOTHING).into())
+            }
+            true => (!std::mem::replace(&mut connection.has_sent_first_byte, true)).then(Frame::first_byte),
+            false => None,
+        };
+        self.outputs.push(Output::Probe(id, frame));
     }
 
     pub fn handle_acknowledged(&mut self, id: ConnectionId) {
@@ -449,6 +495,15 @@ impl Connections {
         }
     }
 
+    /// Ends a write that wants no answer.
+    pub fn end_unawaited_write(&mut self, to: Responder, has_failed: bool) {
+        if has_failed {
+            // The only way to make a producer that reads no replies ask for metadata.
+            self.close(to.connection, Reason::UnacknowledgedWriteFailed);
+        }
+        self.reply(to, Frame::default());
+    }
+
     /// Ends the only open request, which an I/O thread has answered.
     pub fn release(&mut self, to: Responder) {
         if let Some(connection) = self.open.get_mut(&to.connection).filter(|it| it.answered == to.turn) {
@@ -474,8 +529,8 @@ impl Connections {
         match writer.message(response) {
             Ok(()) => {
                 let frame = writer.finish();
-                self.large_answers
-                    .extend((to.memory + frame.len() >= LARGE_ANSWER_BYTES).then_some(to.connection));
+                let is_large = to.memory + frame.len() >= LARGE_ANSWER_BYTES && !to.connection.is_tunnel();
+                self.large_answers.extend(is_large.then_some(to.connection));
                 self.reply(to, frame);
             }
             Err(why) => {
@@ -497,6 +552,13 @@ impl Connections {
         if self.is_open(id) && !self.timers.is_set(id, Timer::Misrouted) {
             self.set_timer(id, Timer::Misrouted, now + MISROUTED_MAY_STAY);
         }
+    }
+
+    pub fn drain_those_of_tunnels(&mut self) -> impl Iterator<Item = Output> {
+        self.outputs.extract_if(.., |output| match output {
+            Output::Reply(id, _) | Output::Probe(id, _) | Output::Close(id) => id.is_tunnel(),
+            _ => false,
+        })
     }
 
     pub fn drain(&mut self) -> impl Iterator<Item = Output> {

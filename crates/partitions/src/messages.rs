@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use shoal_base::{
-    BrokerId, LeaderEpoch, Marker, Moment, NewBatch, Now, Offset, PartitionId, Query, Ruling, Sequence,
-    Traces, TransactionMessage,
+    BrokerId, LeaderEpoch, Marker, NewBatch, Now, Offset, PartitionId, Query, Ruling, Sequence, Traces,
+    TransactionMessage,
 };
 use shoal_kafka_codec::ErrorCode;
 use shoal_replication::{Notice, SequenceHint, Waiter};
@@ -21,6 +21,16 @@ const _: () = {
 /// Chosen by the driver, and never used twice. A later connection has a higher one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ConnectionId(pub u64);
+
+impl ConnectionId {
+    /// From here on they are not the driver's, and each stands for a client's connection to another broker.
+    pub const FIRST_TUNNEL: Self = Self(1 << 63);
+
+    #[inline]
+    pub fn is_tunnel(self) -> bool {
+        self >= Self::FIRST_TUNNEL
+    }
+}
 
 pub enum Message {
     /// It ends in one [`Reply::Rejected`] or one [`Notice::Written`], within a few seconds or its time-out.
@@ -141,15 +151,28 @@ pub struct Transaction {
 #[derive(Clone, Copy)]
 pub struct ExplicitFlow {
     pub connection: ConnectionId,
-    pub opened: Moment,
+    /// When its client connected, in microseconds of this broker's clock. A tunnel's may have done so before that began.
+    pub opened: i64,
     /// The client may abort with a write in doubt and keep its epoch, so some of its retries must wait.
     pub may_reuse_sequences: bool,
-    /// The client may go on to the next sequence after an abort, so the log would take a late batch for its next.
-    pub must_repeat_after_abort: bool,
+    pub after_abort: AfterAbort,
     /// The client may send only some of its retries at a time.
     pub retries_in_rounds: bool,
     /// Present if the batch must not overtake one that its client was told to send again.
     pub owed: Option<OwedKey>,
+}
+
+/// How a producer's first batch after an abort is told from a late one of the aborted transaction.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum AfterAbort {
+    /// It is refused once.
+    Repeat,
+    /// Likewise if none of that transaction's batches has come. Otherwise as [`Self::Watch`].
+    RepeatIfNoneCame,
+    /// It is stored. If it was late, its client has left that connection, and will bring a new batch over another. That is refused.
+    Watch,
+    /// Its client would use a late one's sequence again, and the log refuses one of the two.
+    BySequence,
 }
 
 /// A hash of a producer and of its client's name for a partition, since a broker may refuse one that it does not know yet.

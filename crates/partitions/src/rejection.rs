@@ -24,6 +24,11 @@ impl Rejection {
         ErrorCode::NotEnoughReplicas,
         "This batch may be a late one of the transaction that was aborted. Send it again.",
     );
+    /// On this one, clients abort.
+    pub(crate) const MAY_FOLLOW_ABORTED: Self = Self::new(
+        ErrorCode::UnknownProducerId,
+        "The batch before this one may be a late one of an aborted transaction. Abort this one, and do it again.",
+    );
     /// The connection is closed in place of an answer.
     pub(crate) const LEFT_CONNECTION: Self =
         Self::new(ErrorCode::NetworkException, "its producer has gone on over a newer connection");
@@ -43,7 +48,7 @@ pub fn code_of(refusal: Refusal) -> ErrorCode {
     match refusal {
         Refusal::UnknownPartition => ErrorCode::UnknownTopicOrPartition,
         Refusal::NotLeader => ErrorCode::NotLeaderOrFollower,
-        Refusal::TooFewReplicas => ErrorCode::NotEnoughReplicas,
+        Refusal::TooFewReplicas | Refusal::Overtaking => ErrorCode::NotEnoughReplicas,
         Refusal::TooFewReplicasAfterAppend => ErrorCode::NotEnoughReplicasAfterAppend,
         Refusal::Overdue => ErrorCode::RequestTimedOut,
         Refusal::DiskTrouble | Refusal::StoreTrouble => ErrorCode::KafkaStorageError,

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use shoal_base::{BatchHeader, LeaderEpoch, ProducerEpoch};
 use shoal_kafka_codec::messages::{ApiKey, ApiVersionsRequest, FetchRequest};
+use shoal_partitions::AfterAbort;
 
 use crate::Request;
 use crate::data::CLOSING_EPOCH;
@@ -15,17 +16,27 @@ use crate::data::CLOSING_EPOCH;
 const SARAMA: &str = "sarama";
 /// The version of Produce, as of Sarama 1.45.
 const NEWEST_PRODUCE_OF_AN_OLDER_SARAMA: i16 = 7;
-const TIMEOUT_OF_SARAMA: Duration = Duration::from_secs(10);
 const NEWEST_FETCH_OF_OLD_KAFKA_PYTHON: i16 = 4;
 const NEWEST_FETCH_OF_KAFKA_GO: i16 = 10;
 
-const PRODUCE_OF_KAFKAJS: i16 = 7;
+/// Its client id unless that is set.
+const KAFKAJS: &[u8] = b"kafkajs";
+/// No release of Kafka had this as its newest, so no other library is known to use it.
+const OFFSET_COMMIT_OF_KAFKAJS: i16 = 5;
+const API_VERSIONS_OF_KAFKAJS: i16 = 2;
+pub(crate) const PRODUCE_OF_KAFKAJS: i16 = 7;
 const FETCH_OF_KAFKAJS: i16 = 11;
 const METADATA_OF_KAFKAJS: i16 = 6;
 /// It has this version of all of a transactional producer's requests.
 const TRANSACTIONS_OF_KAFKAJS: i16 = 1;
 const TIMEOUT_OF_KAFKAJS: Duration = Duration::from_secs(30);
-const FETCH_BYTES_OF_KAFKAJS: i32 = 10 << 20;
+const LIST_OFFSETS_OF_KAFKAJS: i16 = 3;
+const DELETE_RECORDS_OF_KAFKAJS: i16 = 1;
+/// The clients of Kafka 2.0 ask for metadata as KafkaJS does, and use these.
+const PRODUCE_OF_KAFKA_2_0: i16 = 6;
+const FETCH_OF_KAFKA_2_0: i16 = 8;
+/// In a batch.
+const LEADER_EPOCH_BYTES: std::ops::Range<usize> = 12..16;
 
 #[derive(Clone, Copy, Default)]
 pub(crate) struct ClientProfile {
@@ -34,11 +45,17 @@ pub(crate) struct ClientProfile {
     has_named_software: bool,
     /// It began by asking for the versions, and named no software.
     is_nameless: bool,
+    /// It has asked for the versions in another version than KafkaJS does.
+    has_greeted_otherwise: bool,
+    was_shown_a_gateway: bool,
+    /// It has sent what only KafkaJS is known to.
+    has_mark_of_kafkajs: bool,
     /// KIP-1102, which librdkafka has since 2.10.
     can_rebootstrap: bool,
     is_java: bool,
     is_librdkafka: bool,
     is_sarama: bool,
+    is_franz_go: bool,
 }
 
 /// How the client of one fetch behaves.
@@ -60,6 +77,9 @@ impl ClientProfile {
         let (key, version) = (request.header.key, request.header.version);
         self.has_asked_for_versions |= key == ApiKey::ApiVersions;
         self.has_named_software |= key == ApiKey::ApiVersions && version >= 3;
+        self.has_greeted_otherwise |= key == ApiKey::ApiVersions && version != API_VERSIONS_OF_KAFKAJS;
+        self.has_mark_of_kafkajs |= key == ApiKey::OffsetCommit && version == OFFSET_COMMIT_OF_KAFKAJS
+            || is_first && *request.client_id == *KAFKAJS;
         self.can_rebootstrap |= key == ApiKey::Metadata && version >= 13;
         if is_first {
             self.is_nameless =
@@ -74,9 +94,76 @@ impl ClientProfile {
             (self.is_nameless, self.is_sarama, self.is_java) =
                 (false, name == SARAMA, name == "apache-kafka-java");
         }
+        self.is_franz_go |= name == "kgo";
         // Confluent's wrappers give their own names, and others keep the library's in the name or the version.
         self.is_librdkafka |=
             ["rdkafka", "confluent-kafka"].iter().any(|it| name.contains(it) || version.contains(it));
+    }
+}
+
+/// Who is shown a [gateway](crate::gateway), and whose requests that passes on.
+///
+/// KafkaJS is known by its versions, which no setting of its changes. It asks for them over one connection, and uses them on all.
+/// So each connection is judged alone, and the second set must take in every client that the first may.
+impl ClientProfile {
+    pub fn of_tunnel(has_asked_for_versions: bool) -> Self {
+        Self { has_asked_for_versions, ..Self::default() }
+    }
+
+    pub fn has_asked_for_versions(self) -> bool {
+        self.has_asked_for_versions
+    }
+
+    pub fn note_shown_a_gateway(&mut self) {
+        self.was_shown_a_gateway = true;
+    }
+
+    /// Whether that is still an open question.
+    pub fn may_have_been_shown_a_gateway(self) -> bool {
+        self.may_be_kafkajs() && !self.was_shown_a_gateway
+    }
+
+    fn may_be_kafkajs(self) -> bool {
+        !self.has_greeted_otherwise && !self.is_sarama
+    }
+
+    /// Of a Metadata request.
+    pub fn needs_a_gateway(self, version: i16) -> bool {
+        version == METADATA_OF_KAFKAJS && self.may_be_kafkajs()
+    }
+
+    fn may_use_a_gateway(self, is_like_theirs: bool, is_no_newer: bool) -> bool {
+        is_no_newer && self.may_be_kafkajs() && (is_like_theirs || self.was_shown_a_gateway)
+    }
+
+    /// Whether a batch has the leader epoch that KafkaJS gives. Most clients give none. It need not be a sound batch.
+    pub fn has_bytes_of_kafkajs(batch: &[u8]) -> bool {
+        batch.get(LEADER_EPOCH_BYTES) == Some(&[0; 4])
+    }
+
+    pub fn may_write_to_a_gateway(self, version: i16, has_bytes_of_kafkajs: bool) -> bool {
+        self.may_use_a_gateway(
+            has_bytes_of_kafkajs || version == PRODUCE_OF_KAFKA_2_0,
+            version <= PRODUCE_OF_KAFKAJS,
+        )
+    }
+
+    pub fn may_fetch_from_a_gateway(self, request: &FetchRequest, version: i16) -> bool {
+        let is_like_theirs = is_fetch_of_kafkajs(request, version) || version == FETCH_OF_KAFKA_2_0;
+        request.session_epoch <= 0 && self.may_use_a_gateway(is_like_theirs, version <= FETCH_OF_KAFKAJS)
+    }
+
+    pub fn may_list_offsets_at_a_gateway(self, version: i16) -> bool {
+        self.may_use_a_gateway(version == LIST_OFFSETS_OF_KAFKAJS, version <= LIST_OFFSETS_OF_KAFKAJS)
+    }
+
+    pub fn may_delete_records_at_a_gateway(self, version: i16) -> bool {
+        self.may_use_a_gateway(version == DELETE_RECORDS_OF_KAFKAJS, version <= DELETE_RECORDS_OF_KAFKAJS)
+    }
+
+    /// KafkaJS does not mind if a response leaves a partition out. Java drops such a response.
+    pub fn takes_partial_fetches(self, version: i16) -> bool {
+        version == FETCH_OF_KAFKAJS && self.may_be_kafkajs()
     }
 }
 
@@ -85,6 +172,12 @@ impl ClientProfile {
     /// Sarama and kafka-go take some lists and descriptions that have an error for empty ones. The second names no software.
     pub fn may_overlook_errors(self) -> bool {
         self.is_nameless || self.is_sarama
+    }
+
+    /// KafkaJS keeps half an answer when it connects again, and then throws where no application can catch it. But it passes over a
+    /// whole one that answers nothing, which would break any other client's connection.
+    pub fn keeps_torn_answers(self) -> bool {
+        self.has_mark_of_kafkajs && self.may_be_kafkajs()
     }
 
     /// Sarama 1.45 never opens a closed connection again for an admin request.
@@ -141,6 +234,11 @@ impl ClientProfile {
         self.may_split_sends() && !self.is_sarama
     }
 
+    /// It sends a refused batch again as it was. Sarama, which may write the same bytes but asks for metadata otherwise, would reorder its records.
+    pub fn bears_refusals_in_sequence(self) -> bool {
+        self.was_shown_a_gateway
+    }
+
     /// Whether a Metadata request of this version may be the one before such a retry.
     pub fn may_precede_split_retry(version: i16) -> bool {
         version == METADATA_OF_KAFKAJS
@@ -170,17 +268,23 @@ impl ClientProfile {
         self.has_named_software || !self.has_asked_for_versions
     }
 
-    /// Whether a transactional batch has the bytes that KafkaJS would send, with any time-out but Sarama's.
-    pub fn has_rewinding_signature(version: i16, timeout: Duration, batch: BatchHeader<'_>) -> bool {
-        version == PRODUCE_OF_KAFKAJS
-            && batch.leader_epoch() == LeaderEpoch(0)
-            && timeout != TIMEOUT_OF_SARAMA
+    /// Whether a transactional batch has the bytes that KafkaJS or Sarama would send. Others give no leader's epoch.
+    pub fn has_fragile_signature(version: i16, batch: BatchHeader<'_>) -> bool {
+        version <= NEWEST_PRODUCE_OF_AN_OLDER_SARAMA && batch.leader_epoch() == LeaderEpoch(0)
     }
 
-    /// Librdkafka and KafkaJS give their next batch the sequence of one that they have given up, so the log refuses one of the
-    /// two. Neither bears a needless refusal: an abort of the first then hangs, and the second leaves records out of its retry.
-    pub fn reuses_given_up_sequences(self, has_rewinding_signature: bool) -> bool {
-        self.is_librdkafka || has_rewinding_signature && self.may_rewind_sequences()
+    /// Not all bear a needless refusal. An abort of librdkafka then hangs, KafkaJS leaves records out of its retry, Sarama 1.45
+    /// muddles its sequences, and franz-go waits 5 s for metadata.
+    pub fn after_abort(self, version: i16, has_fragile_signature: bool) -> AfterAbort {
+        if self.is_librdkafka {
+            AfterAbort::BySequence
+        } else if has_fragile_signature && version == PRODUCE_OF_KAFKAJS && self.may_rewind_sequences() {
+            AfterAbort::Watch
+        } else if has_fragile_signature || self.is_sarama || self.is_franz_go {
+            AfterAbort::RepeatIfNoneCame
+        } else {
+            AfterAbort::Repeat
+        }
     }
 
     /// Sarama 1.45 asks for the versions alongside its first request, if at all.
@@ -233,7 +337,8 @@ impl ClientProfile {
 impl ClientProfile {
     pub fn of_fetch(self, request: &FetchRequest, version: i16) -> FetchHabits {
         // KafkaJS fetches over a connection that never asks for versions.
-        let is_kafkajs = !self.has_asked_for_versions && is_fetch_of_kafkajs(request, version);
+        let is_kafkajs =
+            !self.has_asked_for_versions && self.may_be_kafkajs() && is_fetch_of_kafkajs(request, version);
         // After a batch without records kafka-python 2.0.2 throws, and kafka-go goes back to offset 1.
         let is_old_kafka_python = version == NEWEST_FETCH_OF_OLD_KAFKA_PYTHON && !self.has_named_software;
         FetchHabits {
@@ -245,11 +350,10 @@ impl ClientProfile {
     }
 }
 
-/// Its newest version, with no session, no leader's epoch, and its default for the isolation or for the size.
+/// Its newest version, with no session and no leader's epoch.
 fn is_fetch_of_kafkajs(request: &FetchRequest, version: i16) -> bool {
     let first = request.topics.first().and_then(|topic| topic.partitions.first());
     version == FETCH_OF_KAFKAJS
-        && (request.isolation_level == 1 || request.max_bytes == FETCH_BYTES_OF_KAFKAJS)
         && request.session_epoch == CLOSING_EPOCH
         && first.is_some_and(|it| it.current_leader_epoch < 0)
 }

@@ -37,6 +37,7 @@ pub struct Cluster {
     pub gone: Vec<ConnectionId>,
     /// How many have been sent as probes.
     pub first_bytes: usize,
+    pub whole_probes: usize,
     in_flight: VecDeque<(LinkId, usize, Bytes)>,
     links: Vec<[usize; 2]>,
     replies: BTreeMap<ConnectionId, VecDeque<Frame>>,
@@ -143,6 +144,7 @@ impl Cluster {
             presences: Vec::new(),
             inquiries: Vec::new(),
             first_bytes: 0,
+            whole_probes: 0,
             in_flight,
             links,
             replies,
@@ -240,11 +242,16 @@ impl Cluster {
         let client = self.connect(leader);
         self.send(client, version, write);
         for _there_and_back in 0..2 {
-            for (link, to, frame) in std::mem::take(&mut self.in_flight) {
-                self.tell(to, |it, now| it.handle_frame(now, link, frame));
-            }
-            self.settle();
+            self.deliver_once();
         }
+    }
+
+    /// What is on its way arrives, although the network is silent.
+    pub fn deliver_once(&mut self) {
+        for (link, to, frame) in std::mem::take(&mut self.in_flight) {
+            self.tell(to, |it, now| it.handle_frame(now, link, frame));
+        }
+        self.settle();
     }
 
     fn deliver(&mut self) -> bool {
@@ -274,7 +281,8 @@ impl Cluster {
                 Output::Release(_) | Output::ToBorrower(_) => unreachable!("no request has a seat"),
                 Output::Close(connection) | Output::Dismiss(connection) => self.closed.push(connection),
                 Output::Probe(connection, frame) => {
-                    self.first_bytes += usize::from(frame.is_some());
+                    self.first_bytes += usize::from(frame.as_ref().is_some_and(Frame::is_empty));
+                    self.whole_probes += usize::from(frame.as_ref().is_some_and(|it| !it.is_empty()));
                     if frame.is_none() || !self.gone.contains(&connection) {
                         self.brokers[me].api.handle_acknowledged(connection);
                     }
