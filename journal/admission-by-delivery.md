@@ -13,7 +13,7 @@ A write that needs a follower with a full account stays in its socket, in that f
 | 256 KiB | Always |
 | What it has confirmed in 0.75 s and one and a half idle answers | No answer has lately been late. This doubles with each answer. |
 | Its rate over 2 s, for that time | Answers are late |
-| Its rate for 1.25 s, and 8 MiB until an answer is late | Its kernel has all that was sent, so only its disk or its threads can be the limit |
+| Its rate for 1.5 s, and 8 MiB until an answer is late | Its kernel has all that was sent, so only its disk or its threads can be the limit |
 
 At most a sixth of that may wait in the link's socket. A light write passes a full account, by up to 2.5 MB. An account that has been full and silent for 2.8 s is *jammed*: its queue is let go, and the leader refuses those writes without appending them.
 

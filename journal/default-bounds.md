@@ -3,7 +3,7 @@
 **The problem.** One default [did not hold the brief's size](bugs/steady-producers-of-the-brief-are-refused.md): 300 brokers of 400 replicas, 40,000 partitions and 4,000 producers. So we worked out the others, each for the worst way to spread that load.
 The brief gives no number of consumers. We took one member for each producer.
 
-**Only the first row was tried at that size.** The rest is arithmetic. A run of librdkafka over 40,000 partitions on one broker had not ended after 200 s, on a machine with a load of over 100, and we did not find out which side was slow.
+**Only the first row was tried at that size.** The rest is arithmetic. A run of librdkafka over 40,000 partitions on one broker had not ended after 200 s, on a machine with a load of over 100. The client had used 1.2 cores, and the broker a quarter of one.
 
 | Bound | Default | The brief needs | Room |
 |---|--:|--:|--:|

@@ -27,4 +27,4 @@ That is how a producer that has [outlived its topic](recreated-for-producer.md) 
 
 **The tests.** The cases `quiet-producer-loses-confirmed-records`, `evicted-producer-loses-confirmed-records` and `quiet-producer-of-java-fails-in-a-failover`, and `a_forgotten_producer_goes_on_only_from_its_earliest_batch`.
 
-**The cost.** One retry of a forgotten producer's first batch in each partition. It must come over the same connection, as stock clients' do.
+**The cost.** One retry of a forgotten producer's first batch in each partition. A client that retries over new connections waits 3 s. At first it waited for ever, which `retries_are_recognised_while_a_producers_sequence_wraps` showed.

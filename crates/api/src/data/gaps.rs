@@ -28,7 +28,7 @@ const FORGIVEN: Duration = Duration::from_secs(3);
 /// Further gaps stay young until one of these has ended.
 const MOST_TIMED: usize = 1024;
 
-/// One connection's.
+/// One connection's. The broker has one more, for forgotten producers that retry over a new connection each time.
 #[derive(Default)]
 pub(crate) struct Gaps {
     /// By partition and producer.
@@ -100,6 +100,11 @@ impl Gaps {
             self.close(id, batch);
         }
         (earliest.epoch, earliest.first) == (batch.epoch, batch.first)
+    }
+
+    /// The same, for batches that came over several connections. Those can overtake each other, so it must have lasted.
+    pub fn has_long_been_earliest(&mut self, now: Moment, id: PartitionId, batch: Sequence) -> bool {
+        self.is_earliest(id, batch) && now - self.open[&(id, batch.producer)].first_refused >= FORGIVEN
     }
 
     /// Whether there is a reason why a log that does not know the producer might never get its earlier batches.

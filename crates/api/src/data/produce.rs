@@ -24,6 +24,7 @@ use smallvec::SmallVec;
 use smol_str::SmolStr;
 
 use super::copies::{Copied, admit_copy};
+use super::gaps::Gaps;
 use super::leadership::Hints;
 use super::recompression::Target;
 use super::throttling::ProduceQuota;
@@ -291,7 +292,10 @@ impl Handler for Produce {
                         )?),
                         false => None,
                     };
-                    let evidence = entry.evidence(image, id, to.connection, connections);
+                    let mut evidence = entry.evidence(image, id, to.connection, connections);
+                    evidence.is_earliest |= entry
+                        .sequence
+                        .is_some_and(|it| api.produces.gaps.has_long_been_earliest(now.at, id, it));
                     Ok(Message::Write(Write {
                         waiter,
                         timeout,
@@ -309,7 +313,11 @@ impl Handler for Produce {
                     sent += 1;
                 }
                 Err(failure) => {
-                    entry.note_turned_away(replicas.image(), to.connection, &mut api.connections);
+                    entry.note_turned_away(
+                        replicas.image(),
+                        api.connections.gaps(to.connection),
+                        &mut api.produces.gaps,
+                    );
                     entry.stage = Stage::Failed(failure);
                 }
             }
@@ -335,9 +343,9 @@ impl Handler for Produce {
 
     fn turn_away(mut self: Box<Self>, api: &mut Api, Call { now, replicas, to }: Call<'_>) {
         self.refuse_as_misdirected();
-        self.entries
-            .iter()
-            .for_each(|it| it.note_turned_away(replicas.image(), to.connection, &mut api.connections));
+        self.entries.iter().for_each(|it| {
+            it.note_turned_away(replicas.image(), api.connections.gaps(to.connection), &mut api.produces.gaps)
+        });
         self.answer(to, now, replicas, api);
     }
 
@@ -487,10 +495,10 @@ impl Entry {
     }
 
     /// A later batch must not pass for its producer's earliest because this one never reached its partition.
-    fn note_turned_away(&self, image: &Image, from: ConnectionId, connections: &mut Connections) {
+    fn note_turned_away(&self, image: &Image, of_connection: Option<&mut Gaps>, of_broker: &mut Gaps) {
         let id = self.topic.find(image).ok().and_then(|topic| topics::partition_of(topic, self.index).ok());
-        if let Some(((id, batch), gaps)) = id.zip(self.sequence).zip(connections.gaps(from)) {
-            gaps.is_earliest(id, batch);
+        if let Some((id, batch)) = id.zip(self.sequence) {
+            of_connection.into_iter().chain([of_broker]).for_each(|gaps| _ = gaps.is_earliest(id, batch));
         }
     }
 
@@ -521,6 +529,8 @@ impl Entry {
 pub(crate) struct Produces {
     /// A waiter's index is a key of this and a position in that request's entries.
     waiting: Slab<Waiting>,
+    /// Those of forgotten producers, over all connections.
+    gaps: Gaps,
     pub refused_after_eviction: u64,
 }
 
@@ -590,6 +600,7 @@ impl Api {
                     self.connections
                         .gaps(waiting.to.connection)
                         .into_iter()
+                        .chain([&mut self.produces.gaps])
                         .for_each(|it| it.close(id, batch));
                 }
                 if is_new {
@@ -631,6 +642,9 @@ impl Api {
             && !gap.is_producer_forgotten
             && batch.epoch > 0
             && client.may_send_stale_sequences(to.header.version);
+        if gap.is_producer_forgotten {
+            self.produces.gaps.refuse(now.at, replicas.image(), id, batch, gap, client);
+        }
         entry.stage = Stage::Failed(match connections.gaps(to.connection) {
             // On OUT_OF_ORDER_SEQUENCE_NUMBER it queues the batch again, and its abort then awaits that batch's time-out.
             _ if is_gap_final => Failure::new(ErrorCode::UnknownProducerId, GAP_OF_ABORT),

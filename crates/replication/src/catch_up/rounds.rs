@@ -64,6 +64,7 @@ impl CatchUp {
         let Some(peer) = cx.broker.links.peer(to) else { return false };
         let (who, Some(link_id), Some(link)) = (peer.who, peer.link(), &mut peer.link) else { return false };
         let (mut backlog, mut left) = (std::mem::take(&mut link.backlog), round_bytes);
+        let mut size = 0;
         while left > 0
             && let least_hurry = least_hurry(cx, to).max(of_link)
             && let Some(id) = next(least_hurry, roles, to, &mut backlog)
@@ -71,7 +72,9 @@ impl CatchUp {
             let Some(Role::Leader(leader)) = roles.get_mut(&id) else { continue };
             match leader.feed(cx, to, (left, overhead), least_hurry) {
                 Fed::Piece { batches, bytes, hurry, more } => {
-                    left = left.saturating_sub(bytes + batches * overhead);
+                    // One batch may be larger than a whole round.
+                    size += bytes + batches * overhead;
+                    left = round_bytes.saturating_sub(size);
                     cx.broker.pace.charge(hurry, bytes);
                     let queue = if leader.awaits(to) { &mut backlog.awaited } else { backlog.queue(hurry) };
                     queue.extend(more.then_some(id));
@@ -89,7 +92,7 @@ impl CatchUp {
         if let Some(link) = cx.broker.links.peer(to).and_then(|peer| peer.link.as_mut()) {
             mark!("replication: a round of catching up is full", if left == 0);
             if left < round_bytes {
-                backlog.note_round(cx.now.at, link.sent, round_bytes - left);
+                backlog.note_round(cx.now.at, link.sent, size);
                 link.answer_times.excuse_a_round(cx.now.at);
             }
             link.backlog = backlog;

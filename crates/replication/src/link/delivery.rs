@@ -33,6 +33,8 @@ const BACKLOGS_OF_A_LIMIT: u64 = 6;
 const BETWEEN_LOOKS: Duration = Duration::from_millis(2);
 /// A write needs two answers, and a light one must have both within 5 s.
 const LONGEST_HORIZON: Duration = Duration::from_millis(1250);
+/// An answer can take three syncs of a slow disk, however little it is given.
+const HORIZON_OF_A_DISK: Duration = Duration::from_millis(1500);
 /// Late answers come in bursts, which the limit must not repeat. So it then goes by the rate over this time.
 const STEADY_OVER: Duration = Duration::from_secs(2);
 /// Confirmations that come this close together are remembered as one.
@@ -216,7 +218,7 @@ impl Account {
             |time: Duration| (self.steady.bytes as f64 * time.div_duration_f64(STEADY_OVER)) as u64;
         let delivered = match (self.has_arrived, self.late) {
             // A disk takes more in each sync the more it is given, and an idle link gains nothing by waiting.
-            (true, _) => self.recent.bytes.max(steady_in(LONGEST_HORIZON)),
+            (true, _) => self.recent.bytes.max(steady_in(HORIZON_OF_A_DISK)),
             (false, Some(_)) => steady_in(horizon),
             (false, None) => self.recent.bytes,
         };
