@@ -46,6 +46,13 @@ pub struct Sequence {
     pub last: i32,
 }
 
+impl Sequence {
+    /// The numbers wrap from `i32::MAX` to 0, so the shorter way round counts.
+    pub fn is_before(self, other: Self) -> bool {
+        (1..1 << 30).contains(&(other.first.wrapping_sub(self.first) & i32::MAX))
+    }
+}
+
 /// The first 61 bytes of a batch.
 #[derive(Clone, Copy)]
 pub struct BatchHeader<'a>(&'a [u8; BatchHeader::SIZE]);

@@ -1,10 +1,12 @@
 //! Takes a produced batch to its log. Only a transactional one can be held up on the way.
 
+use std::collections::VecDeque;
+
 use rustc_hash::FxHashMap;
 use shoal_base::{
     About, BatchHeader, Decider, NewBatch, Now, PartitionId, ProducerEpoch, Sequence, prefetch_value,
 };
-use shoal_replication::{Leading, Replicas, SequenceHint, Waiter, Writer};
+use shoal_replication::{Leading, Refusal, Replicas, SequenceHint, Waiter, Writer};
 use shoal_storage::{Log, SequenceCheck};
 
 use crate::deciders::Deciders;
@@ -16,11 +18,15 @@ use crate::{
 
 /// Of a batch. The processor streams the rest of a longer one by itself.
 const PREFETCHED_BYTES: usize = 512;
+/// Each is needed for one retry, by a producer that has written a billion records to one partition.
+const MOST_WRAPPING: usize = 64;
 
 pub(crate) struct Writes {
     pub participant: Participant,
     /// It is kept here, and not with the connection, since a refusal must hold up the next batch before the client hears of it.
     owed: FxHashMap<ConnectionId, Owed>,
+    /// Forgotten producers, with their epochs, that were refused a batch shortly before their sequences wrap.
+    wrapping: VecDeque<(PartitionId, i64, i16)>,
     pub replies: Replies,
 }
 
@@ -41,6 +47,7 @@ impl Writes {
         Self {
             participant: Participant::new(decider, seed),
             owed: FxHashMap::default(),
+            wrapping: VecDeque::new(),
             replies: Replies::new(),
         }
     }
@@ -121,6 +128,9 @@ impl Writes {
             && !evidence.is_replacement
             && (evidence.may_be_first && is_producer_unknown(replicas, id, sequence)
                 || is_producer_forgotten(now, replicas, id, sequence));
+        if !may_begin && self.follows_a_wrap(now, id, sequence, replicas) {
+            return Err(Refusal::OutOfOrderSequence.into());
+        }
         let begins = |log: &&Log| !log.transactions().open().contains_key(&sequence.producer);
         let explicit = transaction.as_ref().and_then(|it| it.explicit);
         let shown = match transaction.and_then(|it| Some((it.explicit, replicas.log(id).filter(begins)?))) {
@@ -147,6 +157,18 @@ impl Writes {
             self.replies.push_back(Reply::Replaced(waiter));
         }
         Ok(())
+    }
+
+    /// After a wrap, a forgotten producer's batch 0 would pass for its first, and overtake those that are being refused.
+    fn follows_a_wrap(&mut self, now: Now, id: PartitionId, batch: Sequence, replicas: &Replicas) -> bool {
+        let key = (id, batch.producer, batch.epoch);
+        let is_forgotten = || is_producer_forgotten(now, replicas, id, batch);
+        if batch.is_before(Sequence { first: 0, ..batch }) && is_forgotten() && !self.wrapping.contains(&key)
+        {
+            self.wrapping.truncate(MOST_WRAPPING - 1);
+            self.wrapping.push_front(key);
+        }
+        batch.first == 0 && self.wrapping.contains(&key) && is_forgotten()
     }
 
     /// The batch's transaction may begin in its partition.

@@ -63,7 +63,7 @@ impl Gaps {
         if self.open.len() < MOST_TIMED || self.open.contains_key(&key) {
             let new = || Gap { first_refused: now, last_refused: now, earliest: batch };
             let gap = self.open.entry(key).or_insert_with(new);
-            if batch.epoch != gap.earliest.epoch || batch.first < gap.earliest.first {
+            if batch.epoch != gap.earliest.epoch || batch.is_before(gap.earliest) {
                 *gap = new();
             }
             if is_forgiven(gap) {
@@ -96,7 +96,7 @@ impl Gaps {
     pub fn is_earliest(&mut self, id: PartitionId, batch: Sequence) -> bool {
         let Some(&Gap { earliest, .. }) = self.open.get(&(id, batch.producer)) else { return false };
         // It has an earlier batch to send, even if that is now refused for some other reason.
-        if batch.first < earliest.first {
+        if batch.is_before(earliest) {
             self.close(id, batch);
         }
         (earliest.epoch, earliest.first) == (batch.epoch, batch.first)
