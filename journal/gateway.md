@@ -47,4 +47,6 @@ The code is in `api/src/gateway`, and works from cluster version 13.
 
 ## What is left
 
+Neither the hop nor a wide consumer has been timed, and no run on real processes had more than six brokers. A write of another client pays for two more look-ups of its connection.
+
 [A call to several topics can straddle two gateways](bugs/send-to-two-topics-straddles-two-gateways.md). When an answer is lost, [records can be stored twice](bugs/concurrent-kafkajs-stores-twice.md).

@@ -8,7 +8,7 @@ from shoal_rig.codec import batch
 from shoal_rig.shell import until
 from support.groups import coordinator
 from support.paths import TARGET
-from support.placement import lead, place
+from support.placement import lead, place, shown_leader
 from support.requests import put
 from support.rig import FAULT, HERE, case, host
 from support.stock_clients import server_list
@@ -177,3 +177,31 @@ def probe_ends_consumers_of_kafkajs(cluster):
         count += 1
         reset(cluster, count % 3 + 1), time.sleep(0.1)
     return (found := verdict(client)) and f"{found}, after {count} resets"
+
+
+THROUGH_A_GATEWAY = """(async () => {
+  const [producer, consumer, admin] = [kafka().producer(), kafka().consumer({ groupId: 'g', maxWaitTimeInMs: 500 }), kafka().admin()]
+  const read = new Set(), nap = ms => new Promise(done => setTimeout(done, ms)), partitions = [0, 1, 2, 3, 4, 5]
+  await Promise.all([producer.connect(), consumer.connect(), admin.connect()])
+  await consumer.subscribe({ topic: 't', fromBeginning: true })
+  await consumer.run({ eachMessage: async ({ message }) => void read.add(`${message.key}`) })
+  for (let n = 0; n < 100; n++) {
+    if (n == 50) console.log('half'), await nap(200)
+    await producer.send({ topic: 't', messages: partitions.map(partition => ({ partition, key: `${n}.${partition}`, value: 'v'.repeat(5e4) })) })
+  }
+  while (read.size < 600) await nap(50)
+  await admin.fetchTopicOffsets('t') // A deletion does not load the metadata that it needs.
+  await admin.deleteTopicRecords({ topic: 't', partitions: partitions.map(partition => ({ partition, offset: '40' })) })
+  console.log(...(await admin.fetchTopicOffsets('t')).map(it => it.high >= 100 && it.low))
+})().catch(error => console.log(error.stack, error.partitions)).then(() => process.exit())"""
+
+
+@case
+def kafkajs_writes_reads_and_trims_through_a_gateway(cluster):
+    """P2, P59. A producer, a consumer and an admin use six partitions at three brokers. Their gateway is killed halfway."""
+    cluster.grow(3), cluster.create("t", "--partitions 6")
+    client = node(cluster, THROUGH_A_GATEWAY, "", subprocess.PIPE)
+    assert client.stdout.readline() == "half\n"
+    FAULT and cluster.end(shown_leader(1, "t", "kafkajs"))
+    said = client.communicate(timeout=120)[0].split()
+    return said != ["40"] * 6 and f"the partitions begin at {said}"

@@ -3,6 +3,7 @@
 //! The batches of one partition reach their log in the order in which the client sent them: each waits while an earlier one is unsent,
 //! or is in another tunnel. A batch without a sequence is sent again only if its leader has said that it never began it.
 
+use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
@@ -340,12 +341,12 @@ impl Api {
     pub(crate) fn pass_on(&mut self, now: Now, job: Job, replicas: &ReplicaHandle) {
         mark!("api: a gateway passes a request on");
         let (callers, connection) = (&mut self.gateway.callers, job.to.connection);
-        if !callers.all.contains_key(&connection) {
+        if let Entry::Vacant(vacancy) = callers.all.entry(connection) {
             let Some(client) = self.connections.as_client_of_tunnels(connection) else { return };
             let (jobs, tunnels, is_resting, is_crowded, is_gone, lacks_leaders_since) = Default::default();
             let caller =
                 Caller { client, jobs, tunnels, is_resting, is_crowded, is_gone, lacks_leaders_since };
-            callers.all.insert(connection, caller);
+            vacancy.insert(caller);
         }
         callers.busy.insert(connection);
         callers.review_at.get_or_insert(now.at + BETWEEN_REVIEWS);

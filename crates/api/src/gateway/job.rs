@@ -85,6 +85,7 @@ enum Asked {
     Deletion(DeleteRecordsPartition),
 }
 
+#[expect(clippy::large_enum_variant, reason = "nearly every part ends with an answer")]
 pub(super) enum State {
     /// With the error that it gets if it stays so.
     Unsent(ErrorCode),

@@ -4,7 +4,7 @@ use shoal_api::{Origin, Request};
 use shoal_base::{NewBatch, Sequence};
 use shoal_kafka_codec::ErrorCode;
 use shoal_kafka_codec::messages::*;
-use shoal_metadata::{Admin, Done, Operation, Record, ResourceKind};
+use shoal_metadata::{Admin, Done, EntityName, Operation, QuotaEntity, Record, ResourceKind};
 use shoal_records::Codec;
 
 use crate::cluster::{Client, Cluster, TOPIC, frame_from, partition};
@@ -180,6 +180,16 @@ fn the_leader_judges_by_the_rights_of_the_gateways_client() {
         let batches = Vec::from_iter((error == 0).then_some(0));
         assert_eq!(fetched(&cluster.call(client, 11, &fetch(&[(1, 0)]))), [(1, error, batches)]);
     }
+}
+
+#[test]
+fn a_write_is_charged_once_to_its_clients_quota_at_the_gateway() {
+    let mut cluster = spread(Cluster::new(2).upgraded());
+    let anyone = QuotaEntity { user: EntityName::Default, client_id: EntityName::Default };
+    cluster.commit([Record::QuotasChanged(Box::new(anyone), [std::num::NonZero::new(1000), None])]);
+    let large = write(&[1], &batch(&[1], 20_000, Codec::None, None));
+    assert!(cluster.ask(0, 7, &large).throttle_time_ms > 5000);
+    assert_eq!(cluster.ask(1, 7, &write(&[1], &small())).throttle_time_ms, 0);
 }
 
 #[test]

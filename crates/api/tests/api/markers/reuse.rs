@@ -100,6 +100,19 @@ fn nothing_is_taken_over_a_connection_that_the_producer_has_left() {
 }
 
 #[test]
+fn nor_through_a_gateway_although_the_old_connections_tunnel_is_the_newer() {
+    let (mut cluster, _) = after_an_abort();
+    let [old, new] = [(); 2].map(|()| {
+        cluster.wait(1000);
+        cluster.connect(1)
+    });
+    let mut write =
+        |client, first| cluster.send_in(2, (client, 6), produce(&[(0, &transactional(0, first))]));
+    assert_eq!([write(new, 1), write(old, 2), write(new, 2)], [Some(Ok(2)), None, Some(Ok(3))]);
+    assert!(cluster.has_closed(old));
+}
+
+#[test]
 fn nor_over_one_that_it_may_have_left_while_another_broker_led() {
     let (mut cluster, _) = after_an_abort();
     let [elsewhere, old] = [1, 0].map(|broker| cluster.connect(broker));
