@@ -251,6 +251,8 @@ fn other_offsets_that_kafkajs_gave_up_do_not_pass_for_a_repeat() {
 #[test]
 fn the_same_offsets_that_kafkajs_gave_up_twice_give_way_to_its_own() {
     assert_eq!(offset_after_two_that_were_given_up([50, 50], true), Ok(-1));
+    // KafkaJS adds a group only in order to send offsets, so without others these two were its own and their repeat.
+    assert_eq!(offset_after_two_that_were_given_up([50, 50], false), Ok(50));
 }
 
 /// The offset of the first of two sets that arrive after an abort. The first comes twice.
@@ -328,10 +330,10 @@ fn an_end_that_is_its_connections_first_request_counts_only_when_it_comes_again(
 }
 
 #[test]
-fn kafkajs_commits_with_a_new_connections_first_request_unless_an_earlier_end_may_have_a_copy() {
+fn kafkajs_commits_with_a_new_connections_first_request_however_often_it_reconnects() {
     let cluster = &mut cluster();
     let (mut producer, mut own) = (Producer::new(cluster, Explicit), cluster.connect(0));
-    for (reconnects, readable) in [(false, (1, false)), (true, (2, false)), (true, (2, true))] {
+    for (reconnects, readable) in [(false, (1, false)), (true, (2, false)), (true, (3, false))] {
         cluster.call(own, 1, &producer.adding(vec![0]));
         producer.write_without_adding(cluster, 0).unwrap();
         if reconnects {
@@ -342,6 +344,23 @@ fn kafkajs_commits_with_a_new_connections_first_request_unless_an_earlier_end_ma
         cluster.receive::<EndTxnRequest>(own, 1).unwrap();
         assert_eq!(cluster.readable(0), readable);
     }
+}
+
+/// `journal/bugs/renamed-sarama-passes-for-kafkajs.md`
+#[test]
+#[should_panic(expected = "the late end counts")]
+fn a_late_end_in_the_version_of_kafkajs_does_nothing_though_its_producer_has_no_connection() {
+    let cluster = &mut cluster();
+    let mut producer = Producer::new(cluster, Explicit);
+    producer.write(cluster, 0).unwrap();
+    producer.end(cluster, true).unwrap();
+    let own = cluster.greet(0);
+    cluster.call(own, 1, &producer.adding(vec![0]));
+    producer.write_without_adding(cluster, 0).unwrap();
+    cluster.hang_up(own);
+    let late = cluster.connect(0);
+    end_in_version(&producer, cluster, late, 1);
+    assert!(cluster.readable(0) == (1, true), "the late end counts");
 }
 
 #[test]
@@ -370,7 +389,10 @@ fn end_counts_after_a_move_away_and_back(client_id: &'static str, was_used: bool
             cluster.wait(1000);
             added(&cluster.receive::<AddPartitionsToTxnRequest>(own, 1).unwrap())
         };
-        add().or_else(|_| add()).unwrap();
+        if client_id == "sarama" {
+            assert_eq!(add(), Err(CoordinatorLoadInProgress));
+        }
+        add().unwrap();
     }
     cluster.hand_over(cluster.home(), Some(0));
     producer.end(cluster, true).unwrap();
@@ -379,6 +401,8 @@ fn end_counts_after_a_move_away_and_back(client_id: &'static str, was_used: bool
     if is_repeated {
         cluster.call(own, 0, &ApiVersionsRequest::default());
         end_in_version(&producer, cluster, own, 1);
+        let refusal = cluster.receive::<EndTxnRequest>(own, 1).unwrap().error_code;
+        assert_eq!((outcome(refusal), cluster.readable(0)), (Err(CoordinatorLoadInProgress), (0, true)));
     }
     end_in_version(&producer, cluster, own, 1);
     cluster.readable(0) != (0, true)
