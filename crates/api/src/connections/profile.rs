@@ -118,6 +118,10 @@ impl ClientProfile {
         self.was_shown_a_gateway = true;
     }
 
+    pub fn was_shown_a_gateway(self) -> bool {
+        self.was_shown_a_gateway
+    }
+
     /// Whether that is still an open question.
     pub fn may_have_been_shown_a_gateway(self) -> bool {
         self.may_be_kafkajs() && !self.was_shown_a_gateway
@@ -149,7 +153,9 @@ impl ClientProfile {
     }
 
     pub fn may_fetch_from_a_gateway(self, request: &FetchRequest, version: i16) -> bool {
-        let is_like_theirs = is_fetch_of_kafkajs(request, version) || version == FETCH_OF_KAFKA_2_0;
+        // One that names its rack may mean to read from a follower.
+        let is_like_theirs = is_fetch_of_kafkajs(request, version) && request.rack_id.is_empty()
+            || version == FETCH_OF_KAFKA_2_0;
         request.session_epoch <= 0 && self.may_use_a_gateway(is_like_theirs, version <= FETCH_OF_KAFKAJS)
     }
 

@@ -328,6 +328,16 @@ impl Api {
             let id = topics::named(image, topic).and_then(|it| topics::partition_of(it, index));
             id.ok().and_then(|id| image.partition(id)).is_some_and(|it| it.leader != Some(self.me))
         };
+        self.passes_on_if(to, replicas, || partitions.any(is_led_elsewhere))
+    }
+
+    pub(crate) fn passes_on_if(
+        &self,
+        to: &Responder,
+        replicas: &ReplicaHandle,
+        is_needed: impl FnOnce() -> bool,
+    ) -> bool {
+        let image = replicas.image();
         let caller = self.gateway.callers.all.get(&to.connection);
         // Writes that are on their way must not be overtaken.
         caller.is_some_and(|it| !it.jobs.is_empty())
@@ -335,7 +345,7 @@ impl Api {
                 && !to.connection.is_tunnel()
                 && replicas.own_registration().is_some_and(|it| it.is_live())
                 && !(replicas.is_cut_off() || replicas.may_be_replaced() || self.troubles.lacks_metadata)
-                && (caller.is_some() || partitions.any(is_led_elsewhere))
+                && (caller.is_some() || is_needed())
     }
 
     pub(crate) fn pass_on(&mut self, now: Now, job: Job, replicas: &ReplicaHandle) {

@@ -22,7 +22,13 @@ impl Produce {
     pub(super) fn is_for_a_gateway(&self, api: &Api, to: &Responder, replicas: &ReplicaHandle) -> bool {
         let profile = api.connections.profile(to.connection);
         profile.may_write_to_a_gateway(to.header.version, self.has_bytes_of_kafkajs)
-            && api.passes_on(to, self.entries.iter().map(|it| (it.topic_name(), it.index)), replicas)
+            && match self.transactional_id.is_some() && profile.was_shown_a_gateway() {
+                // A change to a tunnel amid a transaction would look like a new connection, which fails the one after an abort.
+                true => api.passes_on_if(to, replicas, || true),
+                false => {
+                    api.passes_on(to, self.entries.iter().map(|it| (it.topic_name(), it.index)), replicas)
+                }
+            }
     }
 
     pub(super) fn pass_on(self, api: &mut Api, Call { now, replicas, to }: Call<'_>) {

@@ -373,3 +373,21 @@ fn a_watched_producer_cannot_go_on_at_another_leader() {
     let own = cluster.connect(1);
     assert!(cluster.write_as_kafkajs(2, own, 2) == REUSED, "the next leader goes on");
 }
+
+#[test]
+fn a_watched_producer_goes_on_when_its_gateway_first_passes_something_on() {
+    let (mut cluster, _) = after_an_abort();
+    let client = cluster.connect(0);
+    cluster.call(client, 6, &shoal_kafka_codec::messages::MetadataRequest::default().with_topics(None));
+    assert_eq!(cluster.write_as_kafkajs(2, client, 1), Some(Ok(2)));
+    let id = cluster.image.next_topic_id();
+    cluster.commit([
+        Record::TopicCreated { id, uuid: Uuid::from_u128(6), name: "other".into() },
+        Record::PartitionsAdded(id, vec![Partition::new([BrokerId(1), BrokerId(0)])]),
+    ]);
+    cluster.wait(200);
+    let mut elsewhere = produce(&[(0, &small())]);
+    elsewhere.topic_data[0].name = shoal_kafka_codec::messages::TopicName("other".into());
+    assert_eq!(cluster.call(client, 6, &elsewhere).responses[0].partition_responses[0].error_code, 0);
+    assert_eq!(cluster.write_as_kafkajs(2, client, 2), Some(Ok(3)));
+}
