@@ -33,6 +33,7 @@ The code is in `api/src/gateway`, and works from cluster version 13.
 - We first numbered tunnels among the leader's own connections, by their opening. But the explicit protocol of transactions refuses a batch from an *older* connection, and a late write would open a *new* tunnel. A tunnel now has the age of its client's connection.
 - We let a connection write directly until it first needed a tunnel. To a leader that is a new connection, which fails the transaction after an abort. Transactional writes now always take one.
 - We passed on every fetch that looked like KafkaJS's, also that of a small client which meant to read from a follower. One that names a rack must now have been shown a gateway.
+- We told the leaders of a transactional request's failure along with the next write. That is after the abort, and too late to free its sequences, so `work-redone-after-an-abort-is-lost` failed. They are now told at once.
 - We let the gateway try for 10 s. Four of 400 seeds failed, since a write is promised an answer within 5 s.
 - We let it repeat every batch with a sequence. But a leader refuses some batches of transactions in order to hear them from the client again.
 - We expected the guard of split sends to go. It stays until a cluster has been raised, or the upgrade's own restarts would lose more than before.

@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use shoal_base::{
-    BrokerId, FromTunnel, Incarnation, Moment, Now, PartitionId, Sequence, Threshold, ToTunnel, TunnelClient,
-    TunnelMessage, TunnelRequest, mark, threshold,
+    BrokerId, FromTunnel, Incarnation, Moment, Now, PartitionId, Threshold, ToTunnel, TunnelClient,
+    TunnelMessage, TunnelRequest, TunnelWrite, mark, threshold,
 };
 use shoal_kafka_codec::ErrorCode;
 use shoal_partitions::{ConnectionId, ReplicaHandle};
@@ -76,8 +76,6 @@ struct Tunnel {
     next_number: u64,
     /// The bytes of batches in each request that has no answer.
     unanswered: BTreeMap<u64, usize>,
-    /// See [`shoal_base::TunnelWrite::failed`].
-    failed: BTreeMap<PartitionId, Sequence>,
     awaits_presence: bool,
 }
 
@@ -121,9 +119,8 @@ impl Caller {
         let end = FarEnd { broker: leader, tunnel: cx.books.next_tunnel, is_around };
         cx.books.next_tunnel += 1;
         cx.books.owners.insert(end.tunnel, cx.connection);
-        let (pass, next_number, unanswered, failed, awaits_presence) = Default::default();
-        let tunnel =
-            Tunnel { end, path, pass, last_used: cx.now, next_number, unanswered, failed, awaits_presence };
+        let (pass, next_number, unanswered, awaits_presence) = Default::default();
+        let tunnel = Tunnel { end, path, pass, last_used: cx.now, next_number, unanswered, awaits_presence };
         tunnel.say(ToTunnel::Open { client: self.client.clone(), at: cx.now.micros() }, cx.post);
         self.tunnels.insert(leader, tunnel);
     }
@@ -203,10 +200,7 @@ impl Caller {
             let share = (cx.share / ready.len().max(1)).clamp(1, FETCHED_BYTES_OF_A_LEADER);
             for (leader, places) in ready {
                 let (job, tunnel) = (&mut self.jobs[at], self.tunnels.get_mut(&leader).expect("it is open"));
-                let mut request = job.request(&places, &self.client.client_id, share);
-                if let TunnelRequest::Write(write) = &mut request {
-                    write.failed.extend(std::mem::take(&mut tunnel.failed));
-                }
+                let request = job.request(&places, &self.client.client_id, share);
                 let (number, bytes) =
                     (tunnel.next_number, places.iter().map(|&it| job.parts[it].bytes()).sum());
                 (tunnel.next_number, tunnel.last_used) = (number + 1, cx.now);
@@ -254,7 +248,7 @@ impl Caller {
     }
 
     /// The oldest request, if it can be answered. A fetch that has only failed waits for a review, or its client would spin.
-    fn take_finished(&mut self, cx: &Context, is_review: bool, hides_errors: bool) -> Option<Job> {
+    fn take_finished(&mut self, cx: &mut Context, is_review: bool, hides_errors: bool) -> Option<Job> {
         let is_misdirected = |job: &Job| job.errors().any(|it| it == ErrorCode::NotLeaderOrFollower);
         let is_fetch = |job: &Job| matches!(job.kind, Kind::Fetch { .. });
         let mut job = self.jobs.pop_front_if(|job| {
@@ -267,9 +261,23 @@ impl Caller {
                 job.leave_out_the_misdirected();
             }
         }
-        for (id, batch) in job.failed_batches() {
-            let leader = cx.replicas.image().partition(id).and_then(|it| it.leader);
-            leader.and_then(|it| self.tunnels.get_mut(&it)).map(|it| it.failed.insert(id, batch));
+        // Its leaders must hear of this before the abort that will follow.
+        for tunnel in self.tunnels.values_mut() {
+            let is_there =
+                |id| cx.replicas.image().partition(id).is_some_and(|it| it.leader == Some(tunnel.end.broker));
+            let failed = Vec::from_iter(job.failed_batches().filter(|it| is_there(it.0)));
+            if let Some(pass) = tunnel.pass.filter(|_| !failed.is_empty()) {
+                let (version, number) = (job.to.header.version, tunnel.next_number);
+                let notice = TunnelWrite {
+                    version,
+                    timeout_ms: 0,
+                    transactional_id: None,
+                    batches: Vec::new(),
+                    failed,
+                };
+                tunnel.next_number += 1;
+                tunnel.say(ToTunnel::Ask { pass, number, request: TunnelRequest::Write(notice) }, cx.post);
+            }
         }
         Some(job)
     }
