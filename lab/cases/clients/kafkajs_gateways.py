@@ -1,0 +1,120 @@
+"""What KafkaJS meets only because a gateway stands between it and the leaders."""
+
+import json
+import os
+import subprocess
+import time
+from collections import Counter
+
+from support.paths import NODE
+from support.placement import lay_out, shown_leader
+from support.rig import FAULT, case, host
+from support.stock_clients import everything, servers
+
+PROGRAM = """const [seed, clientId] = process.argv.slice(1)
+const kafka = new (require('kafkajs').Kafka)({ brokers: [seed], clientId, logLevel: 0 })
+const to = (topic, name, ...partitions) => ({ topic, messages: partitions.map(partition => ({ partition, value: `${name}${partition}` })) })
+const transact = async (...sends) => {
+  t = await p.transaction()
+  try { for (const it of sends) await t.send(it) } catch (error) { await t.abort(); throw error }
+  await t.commit()
+}
+let p, t, seen = []
+;(async () => {
+  for await (const line of require('readline').createInterface({ input: process.stdin }))
+    console.log(await eval(`(async () => { ${line} })()`).then(it => it ?? 'ok', error => error.type ?? error.cause?.type ?? error.message))
+})()"""
+SPREAD = [[1, 2, 3], [2, 3, 1], [3, 1, 2]]
+TRANSACTIONAL = "p = kafka.producer({ transactionalId: clientId }); await p.connect()"
+
+
+def program(name):
+    """Gives a function that runs statements, and returns their result, "ok" or the error."""
+    line = ["node", "-e", PROGRAM, f"{host(1)}:9092", name]
+    node = subprocess.Popen(line, env=os.environ | NODE, text=True, stdin=-1, stdout=-1, stderr=subprocess.DEVNULL)
+    return lambda line: print(line, file=node.stdin, flush=True) or node.stdout.readline().strip()
+
+
+def names_with_gateway(broker, topic):
+    """A release without gateways takes any name."""
+    names = [f"c{it}" for it in range(60)]
+    return [it for it in names if shown_leader(2, topic, it) == broker] or names
+
+
+def values(cluster, topic):
+    return [it[2].decode() for _, it in sorted(everything(servers(cluster), topic).items())]
+
+
+def transactional(name):
+    run = program(name)
+    assert (said := run(TRANSACTIONAL)) == "ok", said
+    return run
+
+
+def later_transactions(run, *partitions):
+    ends = [run(f"await transact(to('t', 'later{it}-', ...{list(partitions)}))") for it in range(5)]
+    return set(ends) != {"ok"} and f"{5 - ends.count('ok')} of 5 later transactions failed: {ends[-1]}"
+
+
+@case(fails="5 of 5 later transactions failed: UNKNOWN_PRODUCER_ID")
+def one_refused_record_fails_all_later_transactions(cluster):
+    """P59. A send has a record that is too large, and one for another leader. The control aborts without the large one."""
+    cluster.grow(3)
+    lay_out(cluster, "t", *SPREAD)
+    run = transactional("app")
+    assert run("await transact(to('t', 'first', 0, 1))") == "ok"
+    large = f"{{ partition: 1, value: 'x'.repeat({2_000_000 if FAULT else 1}) }}"
+    said = run(
+        f"t = await p.transaction(); await t.send({{ topic: 't', messages: [{{ partition: 0, value: 'v' }}, {large}] }})"
+    )
+    assert said == ("MESSAGE_TOO_LARGE" if FAULT else "ok") and run("await t.abort()") == "ok", said
+    return later_transactions(run, 0, 1)
+
+
+@case(fails="the transaction after an abort failed: UNKNOWN_PRODUCER_ID")
+def first_tunnel_fails_the_transaction_after_an_abort(cluster):
+    """P59. After an abort, a transaction writes at its gateway, at another leader, and at its gateway. The control commits first."""
+    cluster.grow(3)
+    lay_out(cluster, "t", *SPREAD)
+    run = transactional(names_with_gateway(1, "t")[0])
+    assert (
+        run(f"t = await p.transaction(); await t.send(to('t', 'x', 0)); await t.{'abort' if FAULT else 'commit'}()")
+        == "ok"
+    )
+    said = run("await transact(to('t', 'a', 0), to('t', 'b', 1), to('t', 'c', 0))")
+    return said != "ok" and f"the transaction after an abort failed: {said}"
+
+
+def amid_a_restart(cluster, partitions, size):
+    """Twelve producers each send so many records in a transaction, while the last partition lacks a replica.
+    In the control the records have keys."""
+    cluster.grow(5)
+    lay_out(cluster, "t", *[[1, 2], [2, 3], [3, 1]][: partitions - 1], [3, 5])
+    runs = {it: transactional(it) for it in names_with_gateway(1, "t")[:12]}
+    for run in runs.values():
+        assert run(f"await transact(to('t', 'first', ...Array({partitions}).keys()))") == "ok"
+    cluster.stop(5)
+    for name, run in runs.items():
+        records = [{"key": None if FAULT else str(it), "value": f"{name}-{it}"} for it in range(size)]
+        run(f"seen = transact({json.dumps({'topic': 't', 'messages': records})}).then(() => 'ok', () => 'failed')")
+    time.sleep(2)
+    cluster.start(5)
+    assert cluster.healthy()
+    return runs.values(), sum(run("return await seen") == "ok" for run in runs.values())
+
+
+@case(fails=r"[1-9]\d* are read twice")
+def transaction_without_keys_commits_records_twice(cluster):
+    """X1, P12. A broker restarts amid sends of two records to four partitions, and no answer is lost."""
+    _, commits = amid_a_restart(cluster, 4, 2)
+    read = Counter(it for it in values(cluster, "t") if not it.startswith("first"))
+    twice, missing = sum(it > 1 for it in read.values()), 2 * commits - len(read)
+    return any((twice, missing)) and f"of {2 * commits} committed records, {twice} are read twice, and {missing} never"
+
+
+@case(fails="producers fail all later transactions")
+def restart_fails_all_later_transactions_without_keys(cluster):
+    """P15, P59. A broker restarts amid sends of four records to three partitions."""
+    ends = [later_transactions(run, 0, 1, 2) or "" for run in amid_a_restart(cluster, 3, 4)[0]]
+    stuck = [it for it in ends if it.startswith("5 of 5")]
+    return bool(stuck) and f"{len(stuck)} of {len(ends)} producers fail all later transactions ({stuck[0]})"
