@@ -7,7 +7,8 @@ import time
 from collections import Counter
 
 from support.paths import NODE
-from support.placement import lay_out, shown_leader
+from shoal_rig.shell import until
+from support.placement import lay_out, lead, shown_leader
 from support.rig import FAULT, case, host
 from support.stock_clients import everything, servers
 
@@ -118,3 +119,30 @@ def restart_fails_all_later_transactions_without_keys(cluster):
     ends = [later_transactions(run, 0, 1, 2) or "" for run in amid_a_restart(cluster, 3, 4)[0]]
     stuck = [it for it in ends if it.startswith("5 of 5")]
     return bool(stuck) and f"{len(stuck)} of {len(ends)} producers fail all later transactions ({stuck[0]})"
+
+
+@case(fails="records were delivered twice, with no rebalance")
+def two_gateways_deliver_a_record_twice(cluster):
+    """P16, P59. The leader of a topic that consumers have paused moves, so their gateway changes. In the control it stays."""
+    cluster.grow(3)
+    lay_out(cluster, "t", *SPREAD[:2]), lay_out(cluster, "u", SPREAD[2]), lay_out(cluster, "sample", *SPREAD)
+    run = program("writer")
+    for name in names_with_gateway(3, "sample")[:12]:
+        said = run(
+            f"const c = new kafka.constructor({{ brokers: [seed], clientId: '{name}', logLevel: 0 }})"
+            f".consumer({{ groupId: '{name}', metadataMaxAge: 1000, maxWaitTimeInMs: 1000 }});"
+            "await c.connect(); await c.subscribe({ topics: ['t', 'u'] });"
+            "c.on(c.events.GROUP_JOIN, () => (c.pause([{ topic: 'u' }]), seen.push('join')));"
+            f"c.run({{ autoCommit: false, eachMessage: async it => seen.push(`{name}/${{it.message.offset}}`) }})"
+        )
+        assert said == "ok", said
+    assert until(30, lambda: run("return seen.length") == "12"), "the consumers did not join"
+    run("p = kafka.producer(); await p.connect(); setInterval(() => p.send(to('t', 'v', 0)), 730)")
+    for replicas in [[1, 2, 3], [3, 1, 2]] * 5:
+        if FAULT:
+            lead(cluster, replicas, "u")
+        time.sleep(3)
+    seen = Counter(run("return seen.join(' ')").split())
+    assert seen.pop("join") == 12 and len(seen) > 300, "the groups rebalanced, or read too little"
+    twice = sum(it > 1 for it in seen.values())
+    return twice and f"{twice} of {len(seen)} records were delivered twice, with no rebalance"
