@@ -50,6 +50,8 @@ The code is in `api/src/gateway`, and works from cluster version 13.
 
 ## What is left
 
+A leader that has forgotten a producer takes a repeated batch as proof that its client has no earlier one. A gateway's own repeat looks the same. That is true of KafkaJS, which has one request in flight, but need not be of a client of Kafka 2.0. We read this in the code, and no seed has shown it.
+
 Neither the hop nor a wide consumer has been timed, and no run on real processes had more than six brokers. A write of another client pays for two more look-ups of its connection.
 
 [A call to several topics can straddle two gateways](bugs/send-to-two-topics-straddles-two-gateways.md). When an answer is lost, [records can be stored twice](bugs/concurrent-kafkajs-stores-twice.md).

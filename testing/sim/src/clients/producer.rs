@@ -290,7 +290,10 @@ impl Producer {
                 }
                 // As stock clients do, it fills a gap on the same connection.
                 let message = answer.responses[0].partition_responses[0].error_message.as_deref();
-                if has_heard_all && message == Some(shoal_api::GAP_MESSAGE) {
+                let code = answer.responses[0].partition_responses[0].error_code;
+                let may_be_gap = message == Some(shoal_api::GAP_MESSAGE)
+                    || self.version == VERSION_FOR_GATEWAYS && code == ResponseError::RequestTimedOut.code();
+                if has_heard_all && may_be_gap {
                     self.take_back();
                     return self.sim.sleep(REFRESH).await;
                 }
