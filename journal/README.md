@@ -57,6 +57,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [overtaking-sends](overtaking-sends.md): a send of KafkaJS waits for the retry whose sequence it would take.
 - [batch-table](batch-table.md): one table says whether a batch is new, a retry or refused.
 - [cost-of-the-later-fixes](cost-of-the-later-fixes.md): what the fixes after 0.3.0 cost, on three loads.
+- [default-bounds](default-bounds.md): each default bound beside the brief's size, and the three that have no room.
 - [producer-budget](producer-budget.md): forgetting producers without storing a retry twice, and what else grows.
 - [full-disks](full-disks.md): keeping the room that it takes to make room.
 - [compaction](compaction.md): in slices, beside the old segments, and in one copy however many keys there are.
@@ -245,6 +246,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [check-of-0.5.0](check-of-0.5.0.md): the audit and the records of clients after the last fixes, and many logs through power cuts on full disks.
 - [check-of-tools-0.5.0](check-of-tools-0.5.0.md): an independent one of backups, restores, tiered storage, upgrades and maintenance.
 - [check-of-the-core-0.5.0](check-of-the-core-0.5.0.md): a second check of the core, with days that pass, and three bugs of producers that a log does not know.
+- [check-of-the-limits](check-of-the-limits.md): an independent one of the fixes for slow networks, overload and forgotten producers.
 - [load-generator](load-generator.md): thousands of producers, with every record checked.
 - [harder-target](harder-target.md): one command for dense brokers in three zones, and what its runs showed.
 - [independent-check](independent-check.md): real clients under random faults, the duplicates that only they showed, and a deadlock in librdkafka.

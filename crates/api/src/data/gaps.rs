@@ -28,7 +28,7 @@ const FORGIVEN: Duration = Duration::from_secs(3);
 /// Further gaps stay young until one of these has ended.
 const MOST_TIMED: usize = 1024;
 
-/// One connection's.
+/// One connection's. The broker has one more, for forgotten producers that retry over a new connection each time.
 #[derive(Default)]
 pub(crate) struct Gaps {
     /// By partition and producer.
@@ -63,7 +63,7 @@ impl Gaps {
         if self.open.len() < MOST_TIMED || self.open.contains_key(&key) {
             let new = || Gap { first_refused: now, last_refused: now, earliest: batch };
             let gap = self.open.entry(key).or_insert_with(new);
-            if batch.epoch != gap.earliest.epoch || batch.first < gap.earliest.first {
+            if batch.epoch != gap.earliest.epoch || batch.is_before(gap.earliest) {
                 *gap = new();
             }
             if is_forgiven(gap) {
@@ -96,10 +96,15 @@ impl Gaps {
     pub fn is_earliest(&mut self, id: PartitionId, batch: Sequence) -> bool {
         let Some(&Gap { earliest, .. }) = self.open.get(&(id, batch.producer)) else { return false };
         // It has an earlier batch to send, even if that is now refused for some other reason.
-        if batch.first < earliest.first {
+        if batch.is_before(earliest) {
             self.close(id, batch);
         }
         (earliest.epoch, earliest.first) == (batch.epoch, batch.first)
+    }
+
+    /// The same, for batches that came over several connections. Those can overtake each other, so it must have lasted.
+    pub fn has_long_been_earliest(&mut self, now: Moment, id: PartitionId, batch: Sequence) -> bool {
+        self.is_earliest(id, batch) && now - self.open[&(id, batch.producer)].first_refused >= FORGIVEN
     }
 
     /// Whether there is a reason why a log that does not know the producer might never get its earlier batches.
