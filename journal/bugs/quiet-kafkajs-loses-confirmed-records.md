@@ -1,14 +1,6 @@
 # quiet-kafkajs-loses-confirmed-records
 
-**Status:** open, no time. **Kind:** A.
-
-**Feature:** producing. **Title:** A quiet KafkaJS loses confirmed records with no fault.
-
-**What is left:** After a day or two of silence, an idempotent KafkaJS that sends records without keys can have confirmed ones lost, others stored twice, and sends failed. Give records keys, or make the producer anew after a day of silence.
-
-**Met:** in one fault.
-
-**Test:** `quiet-kafkajs-loses-confirmed-records`, `quiet-kafkajs-fails-its-sends`.
+**Status:** fixed. **Kind:** A.
 
 **Found by:** an independent check of the fixes for slow networks and overload.
 
@@ -18,4 +10,6 @@ With single records and twelve partitions, two sends of three failed. Nothing el
 **The cause.** Since [the fix for quiet producers](quiet-producer-loses-confirmed-records.md), a partition that has forgotten a producer refuses its next batch once, and waits for it to come again.
 The retry of KafkaJS [runs the partitioner anew, and leaves out the brokers that have answered](keyless-kafkajs-loses-records.md). That used to take a broken connection. A single record goes to another partition in each retry, and is refused there too.
 
-**A fix to try.** Let a forgotten producer of KafkaJS begin at once, unless its connection has had an earlier batch refused.
+**The fix.** A forgotten producer whose requests look like those of KafkaJS begins at once, as in 0.5.0. So it lacks the guard against a later batch that overtakes a refused one. It judges each batch by its own answer, and so confirms none in error.
+
+**The tests.** `quiet-kafkajs-loses-confirmed-records` and `quiet-kafkajs-fails-its-sends`.

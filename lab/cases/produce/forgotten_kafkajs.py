@@ -54,7 +54,7 @@ def after_a_silence(cluster, partitions, sizes, sends):
     return send("after", sends)
 
 
-@case(fails="confirmed records, [1-9][0-9]* are not in the log")
+@case
 def quiet_kafkajs_loses_confirmed_records(cluster):
     """P2, P12. Producers are silent for 50 hours, and then send 2 to 8 records at a time. In the control it is 20 hours."""
     confirmed, _ = after_a_silence(cluster, 9, [*range(2, 9)] * 3, sends=4)
@@ -65,7 +65,7 @@ def quiet_kafkajs_loses_confirmed_records(cluster):
     ) and f"of {len(confirmed)} confirmed records, {lost} are not in the log and {twice} are there twice"
 
 
-@case(fails="sends failed")
+@case
 def quiet_kafkajs_fails_its_sends(cluster):
     """P15. A producer is silent for 50 hours, and then sends single records to 12 partitions. In the control it is 20 hours."""
     _, failed = after_a_silence(cluster, 12, [1], sends=3)

@@ -296,6 +296,8 @@ impl Handler for Produce {
                     evidence.is_earliest |= entry
                         .sequence
                         .is_some_and(|it| api.produces.gaps.has_long_been_earliest(now.at, id, it));
+                    evidence.is_earliest |=
+                        connections.profile(to.connection).may_reroute_retries(to.header.version);
                     Ok(Message::Write(Write {
                         waiter,
                         timeout,
