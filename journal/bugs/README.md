@@ -3,7 +3,7 @@
 Each has a file that tells how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. A bug's kind is (A) lost data, (B) a wrong answer,
 (C) a crash or hang, (D) a security hole, or (E) another broken promise. What is left of each is under [Known issues](../../docs/known-issues.md).
 
-## Fixed (850)
+## Fixed (851)
 
 - **Lost data:** [a-seed-outvotes-a-survivor](a-seed-outvotes-a-survivor.md), [abandoned-request](abandoned-request.md),
   [another-kafka-brokers-retention-empties-the-copy](another-kafka-brokers-retention-empties-the-copy.md),
@@ -114,6 +114,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [promote-misses-a-slow-writer](promote-misses-a-slow-writer.md), [promotion-drops-changes-made-meanwhile](promotion-drops-changes-made-meanwhile.md),
   [promotion-expires-the-input-that-was-held](promotion-expires-the-input-that-was-held.md),
   [promotion-trims-a-held-tiered-input](promotion-trims-a-held-tiered-input.md),
+  [quiet-kafkajs-loses-confirmed-records](quiet-kafkajs-loses-confirmed-records.md),
   [quiet-producer-loses-confirmed-records](quiet-producer-loses-confirmed-records.md),
   [raise-leaves-compaction-unlimited](raise-leaves-compaction-unlimited.md), [read-error-while-setting-aside](read-error-while-setting-aside.md),
   [read-errors-for-a-moment](read-errors-for-a-moment.md), [read-seek-is-lost-in-a-promotion](read-seek-is-lost-in-a-promotion.md),
@@ -581,7 +582,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [refused-voter-cannot-stand-in](refused-voter-cannot-stand-in.md), [two-of-three-return-in-vain](two-of-three-return-in-vain.md),
   [wiped-plus-dead-stops](wiped-plus-dead-stops.md).
 
-## There was no time for these (72)
+## There was no time for these (71)
 
 - **Lost data:** [backup-prunes-the-commits-that-its-cluster-has-lost](backup-prunes-the-commits-that-its-cluster-has-lost.md),
   [claim-accepts-a-garbled-copy](claim-accepts-a-garbled-copy.md),
@@ -591,8 +592,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [last-delivery-follows-another-bad-job](last-delivery-follows-another-bad-job.md),
   [new-super-user-takes-old-topics-for-new](new-super-user-takes-old-topics-for-new.md),
   [position-without-an-epoch-skips-new-records](position-without-an-epoch-skips-new-records.md),
-  [quiet-kafkajs-loses-confirmed-records](quiet-kafkajs-loses-confirmed-records.md), [reverted-machine-stays-trusted](reverted-machine-stays-trusted.md),
-  [rollback-unseen](rollback-unseen.md), [send-to-two-topics-straddles-two-gateways](send-to-two-topics-straddles-two-gateways.md),
+  [reverted-machine-stays-trusted](reverted-machine-stays-trusted.md), [rollback-unseen](rollback-unseen.md),
+  [send-to-two-topics-straddles-two-gateways](send-to-two-topics-straddles-two-gateways.md),
   [standbys-backup-vouches-for-a-reopened-topic](standbys-backup-vouches-for-a-reopened-topic.md),
   [stock-client-repeats-a-deletion-unnoticed](stock-client-repeats-a-deletion-unnoticed.md),
   [store-on-record-is-removed-all-the-same](store-on-record-is-removed-all-the-same.md), [unseen-damage-is-a-second-disk](unseen-damage-is-a-second-disk.md),
