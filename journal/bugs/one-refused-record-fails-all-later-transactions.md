@@ -1,14 +1,6 @@
 # one-refused-record-fails-all-later-transactions
 
-**Status:** open, no time. **Kind:** E.
-
-**Feature:** transactions. **Title:** One refused record fails all later transactions of KafkaJS.
-
-**What is left:** If a transactional send of KafkaJS fails for good in one partition, as with a record that is too large, every later transaction that writes to that send's other partitions fails. Make a new producer.
-
-**Met:** in one fault.
-
-**Test:** `one-refused-record-fails-all-later-transactions`.
+**Status:** fixed. **Kind:** E.
 
 **Found by:** an independent check of the gateway.
 
@@ -16,4 +8,4 @@
 
 **The cause.** By reading: KafkaJS takes back the sequence of the stored batch too. `Writers::shown` allows that if the failure was noted before the abort's marker. But `Caller::take_finished` keeps the failure until the tunnel's next write, so `note_failure` records an end of the log that is past the marker. Each refusal that follows is told as late.
 
-**A fix to try:** Tell the leader at once, before the client is answered.
+**The fix.** A transaction that is redone after a final error now gets through its tunnels. [The gateway](../gateway.md) got that while this check ran on an earlier build. The case of this name failed on that build, and held in one run after.

@@ -1,14 +1,6 @@
 # restart-fails-all-later-transactions-without-keys
 
-**Status:** open, no time. **Kind:** E.
-
-**Feature:** transactions. **Title:** One restart can fail all later transactions of a KafkaJS without keys.
-
-**What is left:** If one partition refuses a transactional send of records without keys for a while, KafkaJS can fail every later transaction, although the cluster is well again. Make a new producer, or give the records keys.
-
-**Met:** in one fault.
-
-**Test:** `restart-fails-all-later-transactions-without-keys`.
+**Status:** fixed. **Kind:** E.
 
 **Found by:** an independent check of the gateway.
 
@@ -16,4 +8,4 @@
 
 **The cause.** By reading: the gateway repeats no transactional batch but for a moved leader, so one partition's error fails the whole send. KafkaJS deals the records out anew under the same sequences, which the other leaders refuse for good. The abort should free those sequences, but [the failure reaches the leaders too late](one-refused-record-fails-all-later-transactions.md).
 
-**A fix to try:** That of the other entry.
+**The fix.** A transaction that is redone after a final error now gets through its tunnels. [The gateway](../gateway.md) got that while this check ran on an earlier build. The case of this name failed on that build, and held in one run after.

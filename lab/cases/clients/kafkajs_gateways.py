@@ -57,7 +57,7 @@ def later_transactions(run, *partitions):
     return set(ends) != {"ok"} and f"{5 - ends.count('ok')} of 5 later transactions failed: {ends[-1]}"
 
 
-@case(fails="5 of 5 later transactions failed: UNKNOWN_PRODUCER_ID")
+@case
 def one_refused_record_fails_all_later_transactions(cluster):
     """P59. A send has a record that is too large, and one for another leader. The control aborts without the large one."""
     cluster.grow(3)
@@ -72,7 +72,7 @@ def one_refused_record_fails_all_later_transactions(cluster):
     return later_transactions(run, 0, 1)
 
 
-@case(fails="the transaction after an abort failed: UNKNOWN_PRODUCER_ID")
+@case
 def first_tunnel_fails_the_transaction_after_an_abort(cluster):
     """P59. After an abort, a transaction writes at its gateway, at another leader, and at its gateway. The control commits first."""
     cluster.grow(3)
@@ -113,7 +113,7 @@ def transaction_without_keys_commits_records_twice(cluster):
     return any((twice, missing)) and f"of {2 * commits} committed records, {twice} are read twice, and {missing} never"
 
 
-@case(fails="producers fail all later transactions")
+@case
 def restart_fails_all_later_transactions_without_keys(cluster):
     """P15, P59. A broker restarts amid sends of four records to three partitions."""
     ends = [later_transactions(run, 0, 1, 2) or "" for run in amid_a_restart(cluster, 3, 4)[0]]

@@ -60,7 +60,8 @@ fn a_flood_of_producer_ids_stays_within_the_budget_and_no_retry_is_stored_twice(
         let next = idempotent_batch(BRIEF, 1);
         assert_eq!(probe.write_batch(cluster, next.clone()), Err(ResponseError::RequestTimedOut));
         let offset = probe.write_batch(cluster, next.clone());
-        assert!(offset.is_ok() && probe.write_batch(cluster, next) == offset);
+        assert!(offset.is_ok(), "{offset:?}");
+        assert_eq!(probe.write_batch(cluster, next), offset);
     });
 }
 

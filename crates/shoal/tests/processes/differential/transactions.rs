@@ -198,7 +198,13 @@ impl Producer {
         batch.set_transactional();
         let request =
             super::records::produce(TOPIC, 0, batch.to_vec()).with_transactional_id(Some(self.id()));
-        probe.ask_as(&self.label(what), self.produce, request);
+        let must_repeat = |it: ProduceResponse| {
+            it.responses[0].partition_responses[0].error_code == ErrorCode::NotEnoughReplicas.code()
+        };
+        // The first answer is compared. A client would then send the request again.
+        if must_repeat(probe.ask_as(&self.label(what), self.produce, request.clone())) {
+            assert!(!must_repeat(probe.ask_as("", self.produce, request)));
+        }
     }
 
     fn add(self, probe: &mut Probe, what: &str, partitions: Vec<i32>) {
@@ -231,7 +237,12 @@ impl Producer {
             it.member_id = if generation < 0 { "" } else { "stranger" }.into();
             add(&mut it.topics[0].partitions).committed_offset = 40 + i64::from(self.me.epoch);
         });
-        probe.ask_as(&self.label(what), self.others, request);
+        let must_repeat = |it: TxnOffsetCommitResponse| {
+            it.topics[0].partitions[0].error_code == ErrorCode::CoordinatorLoadInProgress.code()
+        };
+        if must_repeat(probe.ask_as(&self.label(what), self.others, request.clone())) {
+            assert!(!must_repeat(probe.ask_as("", self.others, request)));
+        }
     }
 
     fn end(self, probe: &mut Probe, what: &str, commits: bool) {
