@@ -649,9 +649,10 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [topic-replicas-pins-two-replicas-to-one-rack](topic-replicas-pins-two-replicas-to-one-rack.md),
   [topic-replicas-takes-back-a-leave-to-stop](topic-replicas-takes-back-a-leave-to-stop.md), [upload-outlasts-its-topic](upload-outlasts-its-topic.md).
 
-## No test shows these yet (34)
+## No test shows these yet (36)
 
 - **Lost data:** [backup-of-the-last-second-passes-for-a-move](backup-of-the-last-second-passes-for-a-move.md),
+  [seed-loses-an-uploaded-record-after-old-metadata](seed-loses-an-uploaded-record-after-old-metadata.md),
   [two-stale-brokers-of-kafka-mislead-a-mirror](two-stale-brokers-of-kafka-mislead-a-mirror.md).
 - **Wrong answers:** [apply-leaves-a-quota-of-a-literal-star](apply-leaves-a-quota-of-a-literal-star.md),
   [consume-passes-a-deleted-offset-in-silence](consume-passes-a-deleted-offset-in-silence.md),
@@ -673,6 +674,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [follower-leaves-as-its-leader-is-demoted](follower-leaves-as-its-leader-is-demoted.md),
   [four-tests-fail-on-a-starved-machine](four-tests-fail-on-a-starved-machine.md), [leader-that-two-cannot-reach-stays](leader-that-two-cannot-reach-stays.md),
   [rare-seeds-stall](rare-seeds-stall.md), [share-member-without-rights-asks-in-a-loop](share-member-without-rights-asks-in-a-loop.md),
+  [three-cases-failed-once-on-a-busy-machine](three-cases-failed-once-on-a-busy-machine.md),
   [uncommitted-batch-stays-in-a-shared-file](uncommitted-batch-stays-in-a-shared-file.md),
   [uploading-deciders-pass-their-budget](uploading-deciders-pass-their-budget.md).
 

@@ -177,7 +177,8 @@ def objects_wait_for_a_claim_after_a_blackout(cluster):
     start_all(cluster, (1, 2, 3))
     values += fill_tiered(cluster, 100, 100)
     await_cold(cluster, 200)
-    assert cluster.read("t") == values and cluster.healthy()
+    assert cluster.read("t") == values, "the records differ"
+    assert cluster.healthy(), "it is not Healthy"
     do(cluster, "topic delete t --yes")
     if not until(20, lambda: set(files_of_partition(store)) == older):
         return f"{len(files_of_partition(store))} objects are left, and {len(older)} are from before the blackout"
