@@ -3,7 +3,7 @@
 Each has a file that tells how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. A bug's kind is (A) lost data, (B) a wrong answer,
 (C) a crash or hang, (D) a security hole, or (E) another broken promise. What is left of each is under [Known issues](../../docs/known-issues.md).
 
-## Fixed (851)
+## Fixed (852)
 
 - **Lost data:** [a-seed-outvotes-a-survivor](a-seed-outvotes-a-survivor.md), [abandoned-request](abandoned-request.md),
   [another-kafka-brokers-retention-empties-the-copy](another-kafka-brokers-retention-empties-the-copy.md),
@@ -513,7 +513,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [quick-guessing](quick-guessing.md), [quiet-batches-pin-whole-frames](quiet-batches-pin-whole-frames.md),
   [quiet-producer-dies-at-a-new-replica](quiet-producer-dies-at-a-new-replica.md), [quiet-topic-outstays-segment-ms](quiet-topic-outstays-segment-ms.md),
   [quota-of-a-crowd-holds-back-another-client](quota-of-a-crowd-holds-back-another-client.md), [rare-hiccups](rare-hiccups.md),
-  [reassignment-undone](reassignment-undone.md), [record-deleted-before-its-upload-is-never-erased](record-deleted-before-its-upload-is-never-erased.md),
+  [ready-though-out-of-sync-not-found-slow](ready-though-out-of-sync-not-found-slow.md), [reassignment-undone](reassignment-undone.md),
+  [record-deleted-before-its-upload-is-never-erased](record-deleted-before-its-upload-is-never-erased.md),
   [recovery-from-before-the-upgrade-is-told-no-deed](recovery-from-before-the-upgrade-is-told-no-deed.md),
   [refused-object-is-called-an-outage](refused-object-is-called-an-outage.md), [removed-copy-is-only-set-aside](removed-copy-is-only-set-aside.md),
   [repeated-damage-voids-election](repeated-damage-voids-election.md), [repeated-markers-crowd-a-link](repeated-markers-crowd-a-link.md),

@@ -44,6 +44,8 @@ pub struct AnswerTimes {
     pub last_took: Duration,
     /// Waiting before this moment is not held against the peer.
     excused_until: Moment,
+    /// The excuse for rounds that left after the probe. It begins to count once that is answered.
+    excused_after_probe: Moment,
     /// The longest answer since it was last taken.
     longest: Option<Duration>,
     /// When each of the last two periods with an answer began, and their longest answers. The newer comes first.
@@ -86,11 +88,15 @@ impl AnswerTimes {
     pub fn end_probe(&mut self, now: Moment) {
         if let Some(sent_at) = self.probe.take() {
             self.note_answer(now, sent_at);
+            self.excused_until = self.excused_until.max(self.excused_after_probe);
         }
     }
 
+    /// It does not excuse a lone probe that is ahead of it. Or a broker that feeds a peer steadily could never second another's finding.
     pub fn excuse_a_round(&mut self, now: Moment) {
-        self.excused_until = self.excused_until.max(now + FOR_A_ROUND);
+        let is_behind_probe = self.probe.is_some() && self.samples.is_empty();
+        let until = if is_behind_probe { &mut self.excused_after_probe } else { &mut self.excused_until };
+        *until = (now + FOR_A_ROUND).max(*until);
     }
 
     fn note_answer(&mut self, now: Moment, sent_at: Moment) {
