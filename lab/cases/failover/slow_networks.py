@@ -148,7 +148,12 @@ def round_trips_of_a_second_cost_only_time(cluster):
         gap = max(writers.gaps(since).values())
         mend()
         is_whole = until(60, lambda: short(cluster) == (0, 6))
-        return gap > 15 and f"after {fault} a partition took no write for {gap} s" or not is_whole and f"after {fault} copies are lacking"
+        return (
+            gap > 15
+            and f"after {fault} a partition took no write for {gap} s"
+            or not is_whole
+            and f"after {fault} copies are lacking"
+        )
 
     wires.power_off(*rack)
     wrong = unless_mended("a rack's loss", lambda: wires.power_on(*rack))
