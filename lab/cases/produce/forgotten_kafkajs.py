@@ -54,7 +54,7 @@ def after_a_silence(cluster, partitions, sizes, sends):
     return send("after", sends)
 
 
-@case
+@case(ci=True)
 def quiet_kafkajs_loses_confirmed_records(cluster):
     """P2, P12. Producers are silent for 50 hours, and then send 2 to 8 records at a time. In the control it is 20 hours."""
     confirmed, _ = after_a_silence(cluster, 9, [*range(2, 9)] * 3, sends=4)
