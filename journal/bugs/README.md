@@ -3,7 +3,7 @@
 Each has a file that tells how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. A bug's kind is (A) lost data, (B) a wrong answer,
 (C) a crash or hang, (D) a security hole, or (E) another broken promise. What is left of each is under [Known issues](../../docs/known-issues.md).
 
-## Fixed (855)
+## Fixed (856)
 
 - **Lost data:** [a-seed-outvotes-a-survivor](a-seed-outvotes-a-survivor.md), [abandoned-request](abandoned-request.md),
   [another-kafka-brokers-retention-empties-the-copy](another-kafka-brokers-retention-empties-the-copy.md),
@@ -453,10 +453,11 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [commit-stays-torn-below-the-minimum](commit-stays-torn-below-the-minimum.md), [compaction-never-fits](compaction-never-fits.md),
   [compaction-of-default-segments-never-fits](compaction-of-default-segments-never-fits.md),
   [copy-of-a-standby-of-kafka-fails](copy-of-a-standby-of-kafka-fails.md), [crash-beside-silent-voter](crash-beside-silent-voter.md),
-  [crash-while-starting-costs-trust](crash-while-starting-costs-trust.md), [cut-off-broker-holds-up-deletions](cut-off-broker-holds-up-deletions.md),
-  [damage-not-read-again](damage-not-read-again.md), [damaged-bundle-stalls-an-erasure](damaged-bundle-stalls-an-erasure.md),
-  [damaged-copy-cannot-lead](damaged-copy-cannot-lead.md), [damaged-log-holds-shared-files](damaged-log-holds-shared-files.md),
-  [dashboard-keeps-old-authority](dashboard-keeps-old-authority.md), [data-dir-list-makes-one-folder](data-dir-list-makes-one-folder.md),
+  [crash-while-starting-costs-trust](crash-while-starting-costs-trust.md), [crawling-leader-answers-too-late](crawling-leader-answers-too-late.md),
+  [cut-off-broker-holds-up-deletions](cut-off-broker-holds-up-deletions.md), [damage-not-read-again](damage-not-read-again.md),
+  [damaged-bundle-stalls-an-erasure](damaged-bundle-stalls-an-erasure.md), [damaged-copy-cannot-lead](damaged-copy-cannot-lead.md),
+  [damaged-log-holds-shared-files](damaged-log-holds-shared-files.md), [dashboard-keeps-old-authority](dashboard-keeps-old-authority.md),
+  [data-dir-list-makes-one-folder](data-dir-list-makes-one-folder.md),
   [deleted-batches-fail-new-sends-of-kafkajs](deleted-batches-fail-new-sends-of-kafkajs.md), [deleted-value-never-compacted](deleted-value-never-compacted.md),
   [deletion-calls-a-sound-store-away](deletion-calls-a-sound-store-away.md), [demoted-broker-holds-its-clients](demoted-broker-holds-its-clients.md),
   [demoted-leader-comes-back](demoted-leader-comes-back.md), [demoted-leader-keeps-it](demoted-leader-keeps-it.md),

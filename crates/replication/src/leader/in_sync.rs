@@ -277,7 +277,9 @@ impl Leader {
             && own_lag <= WRITE_TIMEOUT
             && counted.clone().any(|(follower, _)| is_queued(follower))
             && counted.clone().all(|(follower, &lag)| lag <= WRITE_TIMEOUT || is_queued(follower));
-        let makes_progress = is_in_a_queue || cx.now.at - self.writes.moved_at <= WRITE_TIMEOUT;
+        // A leader whose own disk crawls commits now and then, and its writers must still hear within 5 s.
+        let has_moved = cx.now.at - self.writes.moved_at <= WRITE_TIMEOUT && own_lag <= WRITE_TIMEOUT * 2 / 3;
+        let makes_progress = is_in_a_queue || has_moved;
         mark!("replication: a write waits on while its partition makes progress", if is_overdue && makes_progress);
         self.writes.stuck =
             self.followers.isr_size() < self.followers.safe_isr || is_overdue && !makes_progress;

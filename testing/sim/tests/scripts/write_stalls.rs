@@ -178,3 +178,19 @@ fn a_leader_that_takes_no_write_is_replaced_even_if_slow_brokers_are_tolerated()
         assert!(write_stall <= FAILOVER, "writes resume beside a slow leader of which nobody complains");
     });
 }
+
+/// Each of the write's two rounds ends just before it would count as overdue.
+#[test]
+fn a_leader_whose_own_disk_crawls_answers_a_patient_writer_within_5_s() {
+    apart(async |sim| {
+        let (partition, mut producer) = written(sim, "t", &[A, B, C]).await;
+        sim.configure_cluster(&[("slow.broker.detection.enable", false.to_string())]).await;
+        sim.sleep(secs(2)).await;
+        sim.delay_jobs(A, JobKind::Wal, ms(2700));
+        producer.request_timeout = secs(30);
+        assert!(
+            sim.timeout(secs(5), producer.try_write_at(A)).await.is_some(),
+            "{partition:?} gives no answer"
+        );
+    });
+}
