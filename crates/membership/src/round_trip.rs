@@ -41,9 +41,24 @@ impl Smoothed {
 pub struct Network {
     /// The peer that was timed last comes last.
     timed: VecDeque<(BrokerId, Moment, Duration)>,
-    /// Of this period, and of the one before.
-    spikes: [Spikes; 2],
+    spikes: Lately<Spikes>,
+}
+
+/// What has been seen in this period, and in the one before.
+#[derive(Default)]
+pub struct Lately<T> {
+    pub periods: [T; 2],
     period_began: Moment,
+}
+
+impl<T: Copy + Default> Lately<T> {
+    pub fn at(&mut self, now: Moment) -> &mut T {
+        if now - self.period_began >= PERIOD {
+            let last = if now - self.period_began < 2 * PERIOD { self.periods[0] } else { T::default() };
+            (self.periods, self.period_began) = ([T::default(), last], now);
+        }
+        &mut self.periods[0]
+    }
 }
 
 #[derive(Clone, Copy, Default)]
@@ -68,11 +83,7 @@ impl Network {
 
     /// For an answer that neither end's process has held up.
     pub fn sample_spike(&mut self, now: Moment, peer: BrokerId, took: Duration) {
-        if now - self.period_began >= PERIOD {
-            let last = if now - self.period_began < 2 * PERIOD { self.spikes[0] } else { Spikes::default() };
-            (self.spikes, self.period_began) = ([Spikes::default(), last], now);
-        }
-        let Spikes { longest, seconded } = &mut self.spikes[0];
+        let Spikes { longest, seconded } = self.spikes.at(now);
         if let Some((others, _)) = longest.filter(|&(_, of)| of != peer) {
             *seconded = took.min(others).max(*seconded);
         }
@@ -84,7 +95,8 @@ impl Network {
         means.iter_mut().zip(&self.timed).for_each(|(mean, it)| *mean = it.2);
         means.sort_unstable();
         let typical = self.timed.len().checked_sub(1).map_or(Duration::ZERO, |last| means[last / 2]);
-        RoundTrip::of(typical, self.spikes[0].seconded.max(self.spikes[1].seconded))
+        let [latest, earlier] = self.spikes.periods;
+        RoundTrip::of(typical, latest.seconded.max(earlier.seconded))
     }
 }
 

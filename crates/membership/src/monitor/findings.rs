@@ -106,9 +106,12 @@ impl FailureMonitor {
                 // Raft has its own, shorter wait for a controller whose heartbeats have stopped too.
                 let stalled = if Some(id) == self.last_controller { LONG_WAIT } else { VOTER_STALLED };
                 let is_of_its_rack = |member| rack_of(&self.image, member) == rack_of(&self.image, id);
+                let rack = self.racks.get(rack_of(&self.image, id));
+                let is_deaf = |wait: Duration| ignored_for >= wait / 2 && knocks >= 2;
                 watch.is_refused()
                     || self.report.rack_grade(is_of_its_rack) == Some(RackGrade::Dark)
-                    || watch.silence(now) >= wait && ignored_for >= wait / 2 && knocks >= 2
+                    || watch.silence(now) >= wait && is_deaf(wait)
+                    || rack.and_then(|it| it.has_outwaited(dark)).is_some_and(is_deaf)
                     || watch.silence(now) >= stalled + self.network.longest
                     || is_hindered && !self.is_stalled
             })

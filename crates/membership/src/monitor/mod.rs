@@ -10,7 +10,7 @@ mod findings;
 pub mod presence;
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -20,7 +20,7 @@ use shoal_metadata::{BrokerState, Image};
 use crate::machines::Machines;
 use crate::message::{Body, Grade, Outbox, Reading, Report};
 use crate::monitor_quorum::Testimony;
-use crate::rack::Rack;
+use crate::rack::{Hearing, Rack};
 use crate::round_trip::Network;
 use crate::timing::{BEAT, LATE_WORD_LASTS, STALL_OF_NOTE, ms};
 use crate::watch::{Pace, Watch};
@@ -47,6 +47,7 @@ pub struct FailureMonitor {
     /// Every registered broker but us.
     watches: BTreeMap<BrokerId, Watch>,
     racks: BTreeMap<String, Rack>,
+    hearing: Hearing,
     machines: Machines,
     testimony: Testimony,
     report: Report,
@@ -81,6 +82,7 @@ impl FailureMonitor {
             last_controller: None,
             watches: BTreeMap::new(),
             racks: BTreeMap::new(),
+            hearing: Hearing::default(),
             machines: Machines::default(),
             testimony: Testimony::default(),
             report: Report::default(),
@@ -138,9 +140,8 @@ impl FailureMonitor {
         self.racks.retain(|_, rack| !rack.members.is_empty());
         let my_rack = rack_of(image, self.me.id);
         for (name, rack) in &mut self.racks {
-            let machine = |id| self.watches[id].machine();
-            let has_several_machines = rack.members.iter().any(|id| machine(id) != machine(&rack.members[0]));
-            rack.can_go_dark = has_several_machines && name != my_rack;
+            let machines = BTreeSet::from_iter(rack.members.iter().map(|id| self.watches[id].machine()));
+            (rack.machines, rack.is_ours) = (machines.len() as u32, name == my_rack);
         }
     }
 
@@ -177,7 +178,7 @@ impl FailureMonitor {
         let is_prompt = watch.handle_pong(now, from.incarnation, pinged, stall, self.network.longest);
         let were_we_awake = pinged >= self.woke && now - self.reviewed <= BEAT * 2;
         if let Some(rack) = self.racks.get_mut(rack_of(&self.image, from.id)) {
-            rack.close_question();
+            rack.handle_pong(now, &mut self.hearing);
             if is_prompt && were_we_awake {
                 rack.round_trip.sample(now - pinged);
             }
@@ -247,6 +248,7 @@ impl FailureMonitor {
         }
         self.discount_blindness(now);
         self.advance_horizon();
+        self.racks.values_mut().for_each(|rack| rack.review(&self.hearing, self.network));
         if now >= self.next_beat {
             self.next_beat = now + BEAT;
             self.ask_sentinels(now);
@@ -312,7 +314,7 @@ impl FailureMonitor {
     }
 
     fn ask_sentinels(&mut self, now: Moment) {
-        let sentinels = self.racks.values_mut().flat_map(|rack| rack.take_sentinels(now));
+        let sentinels = self.racks.values_mut().flat_map(|rack| rack.take_sentinels(now, &self.hearing));
         for id in sentinels.chain(&self.voters) {
             if let Some(watch) = self.watches.get_mut(id) {
                 watch.ask(now);
@@ -325,7 +327,10 @@ impl FailureMonitor {
         let least_gap = (BEAT * (in_doubt / 8) as u32).min(ms(250));
         let reading = Reading { incarnation: self.me.incarnation, at: now };
         let patience = self.bound_of_furthest_rack().max(BEAT);
-        for watch in self.watches.values_mut() {
+        let quiet = Vec::from_iter(self.racks.values().filter_map(|rack| Some((rack, rack.patience()?))));
+        for (id, watch) in &mut self.watches {
+            let of_its_rack = quiet.iter().find(|(rack, _)| rack.members.binary_search(id).is_ok());
+            let patience = of_its_rack.map_or(patience, |&(_, it)| it.min(patience));
             // The voters are few, and the election waits for news of them.
             let pace = Pace { patience, least_gap: if watch.is_voter { Duration::ZERO } else { least_gap } };
             if watch.take_ping(now, pace) {

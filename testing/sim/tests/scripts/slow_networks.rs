@@ -1,5 +1,7 @@
 //! A slow network costs time, and nothing else. Every connection here takes the five round trips of TLS.
 
+use std::cell::Cell;
+use std::rc::Rc;
 use std::time::Duration;
 
 use shoal_base::BrokerId;
@@ -146,7 +148,20 @@ fn elections(sim: &Sim) -> usize {
     sim.image().events().filter(|event| event.kind == EventKind::Election).count()
 }
 
-/// Each machine's own delay is drawn anew four times a second. Round trips have a median of 60 ms and a p99 of 900.
+/// The delay of each of so many links is drawn anew four times a second. Round trips have a median of 60 ms and a p99 of 900.
+fn long_tail(sim: &Sim, links: usize, sharing_with: fn(&Sim, BrokerId) -> Vec<BrokerId>) -> Task {
+    sim.spawn(async move |sim| {
+        loop {
+            sim.sleep(ms(250) / links as u32).await;
+            // Twelve draws add up to a normal one.
+            let normal =
+                sim.roll(|dice| (0..12).map(|_| dice.between(0, 1000)).sum::<u64>()) as f64 / 1000.0 - 6.0;
+            let delay = ms(22).mul_f64((1.41 * normal).exp()).min(ms(1100));
+            sharing_with(&sim, sim.any_broker()).into_iter().for_each(|it| sim.set_distance(it, delay));
+        }
+    })
+}
+
 #[test]
 fn a_long_tail_of_round_trips_causes_no_election_and_costs_no_copy() {
     for (seed, brokers) in (0..).zip([3, 6, 9, 9]) {
@@ -156,20 +171,75 @@ fn a_long_tail_of_round_trips_causes_no_election_and_costs_no_copy() {
             sim.sleep(secs(15)).await;
             let epochs = || Vec::from_iter(sim.image().partitions().map(|(_, it)| it.epoch));
             let before = (elections(sim), epochs());
-            tasks.push(sim.spawn(async move |sim| {
-                loop {
-                    sim.sleep(ms(250) / brokers as u32).await;
-                    // Twelve draws add up to a normal one.
-                    let normal = sim.roll(|dice| (0..12).map(|_| dice.between(0, 1000)).sum::<u64>()) as f64
-                        / 1000.0
-                        - 6.0;
-                    sim.set_distance(sim.any_broker(), ms(22).mul_f64((1.41 * normal).exp()).min(ms(1100)));
-                }
-            }));
+            tasks.push(long_tail(sim, brokers, |_, broker| vec![broker]));
             let is_calm = || is_whole(sim) && (elections(sim), epochs()) == before;
             sim.expect_throughout(secs(90), "nothing happens", is_calm).await;
             tasks.into_iter().for_each(|task| sim.cancel(task));
         });
+    }
+}
+
+fn is_anyone_fenced(sim: &Sim) -> bool {
+    sim.image().brokers().any(|it| !it.is_live())
+}
+
+/// The time from the loss of the controller's rack until its fence is committed, after 40 s of a long tail.
+fn time_to_fence_a_rack(brokers: usize, seed: u64) -> Duration {
+    let took = Rc::new(Cell::new(Duration::ZERO));
+    let result = took.clone();
+    script(with_tls(brokers, seed), async move |sim| {
+        sim.set_round_trip(ms(60));
+        sim.sleep(secs(15)).await;
+        let weather = long_tail(sim, brokers, |_, broker| vec![broker]);
+        sim.expect_throughout(secs(40), "nobody is fenced", || !is_anyone_fenced(sim)).await;
+        let (lost, began) = (sim.rack_of(sim.controller().unwrap()), sim.now());
+        lost.iter().for_each(|&broker| sim.cut_power(broker));
+        sim.expect(FAILOVER, "the rack is fenced", || is_anyone_fenced(sim)).await;
+        took.set(sim.now() - began);
+        sim.cancel(weather);
+        lost.iter().for_each(|&broker| sim.start(broker));
+    });
+    result.get()
+}
+
+#[test]
+#[ignore = "a measurement"]
+fn how_soon_a_rack_is_fenced_in_a_long_tail() {
+    for brokers in [9, 30, 60, 150] {
+        let mut times = Vec::from_iter((0..11).map(|seed| time_to_fence_a_rack(brokers, seed).as_millis()));
+        times.sort_unstable();
+        println!("FIGURES {brokers} brokers: {times:?}");
+    }
+}
+
+/// Whether a living broker is fenced in 90 s of a long tail, and the number of elections until then.
+fn unrest(brokers: usize, seed: u64, is_by_rack: bool) -> (bool, usize) {
+    let unrest = Rc::new(Cell::new((false, 0)));
+    let result = unrest.clone();
+    script(with_tls(brokers, seed), async move |sim| {
+        sim.set_round_trip(ms(60));
+        sim.sleep(secs(15)).await;
+        let (before, until) = (elections(sim), sim.now() + secs(90));
+        let weather = match is_by_rack {
+            true => long_tail(sim, 3, Sim::rack_of),
+            false => long_tail(sim, brokers, |_, broker| vec![broker]),
+        };
+        while sim.now() < until && !is_anyone_fenced(sim) {
+            sim.sleep(ms(100)).await;
+        }
+        unrest.set((is_anyone_fenced(sim), elections(sim) - before));
+        sim.cancel(weather);
+    });
+    result.get()
+}
+
+#[test]
+#[ignore = "a measurement"]
+fn how_often_a_long_tail_is_taken_for_a_loss() {
+    for (brokers, is_by_rack) in [6, 9, 15, 60].into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let (fences, elections): (Vec<_>, Vec<_>) = (0..40).map(|seed| unrest(brokers, seed, is_by_rack)).unzip();
+        let (fences, elections) = (fences.iter().filter(|it| **it).count(), elections.iter().sum::<usize>());
+        println!("FIGURES {brokers} brokers, by rack {is_by_rack}: {fences} fences, {elections} elections");
     }
 }
 
