@@ -33,7 +33,7 @@ class Gauges:
         self.over = threading.Event()
         self.ticks, self.totals = None, {}
         route = subprocess.check_output(["ip", "route", "get", self.others[0]], text=True).split()
-        self.packets_sent = Path(f"/sys/class/net/{route[route.index('dev') + 1]}/statistics/tx_packets")
+        self.device = route[route.index("dev") + 1]
         gauges = [(self.knock, KNOCK_EVERY_S), (self.sync, SYNC_EVERY_S), (self.nap, 0), (self.usage, 1)]
         if accounts_s:
             gauges.append((Accounts(folder).since_last, accounts_s))
@@ -81,10 +81,15 @@ class Gauges:
         late = ms_since(began) - NAP_S * 1000
         return {"late_ms": late} if late > 10 else {}
 
+    def packets_sent(self) -> int:
+        """From /proc, which shows this process's own network namespace, as /sys need not."""
+        rows = dict(line.strip().split(":") for line in Path("/proc/net/dev").read_text().splitlines()[2:])
+        return int(rows[self.device].split()[9])
+
     def usage(self):
         rows = {row[0]: row for row in map(str.split, Path("/proc/stat").read_text().splitlines())}
         ticks = [sum(int(rows[f"cpu{core}"][column]) for core in self.cores) for column in range(1, 9)]
-        totals = {"brokers_cpu_s": sum(map(Broker.sample, self.brokers)), "packets": int(self.packets_sent.read_text())}
+        totals = {"brokers_cpu_s": sum(map(Broker.sample, self.brokers)), "packets": self.packets_sent()}
         spent = [now - then for now, then in zip(ticks, self.ticks or ticks)]
         _user, _nice, _system, idle, waiting, _hard, _soft, stolen = spent
         total = max(sum(spent), 1)
