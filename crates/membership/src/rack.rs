@@ -50,6 +50,8 @@ pub struct Rack {
     pub round_trip: Smoothed,
     turn: usize,
     sentinel_asked: Option<Moment>,
+    /// When we sent the latest of the pings that it has answered.
+    answered_up_to: Moment,
     unanswered: Option<Question>,
     /// For how long the others have been heard since that question, as of the last review.
     silent_alone: Duration,
@@ -67,7 +69,14 @@ impl Rack {
         self.machines > 1 && !self.is_ours
     }
 
-    pub fn handle_pong(&mut self, now: Moment, hearing: &mut Hearing) {
+    /// Whether a pong is no news of a rack that has fallen silent, since it had answered later pings before that. The
+    /// last words of a dead rack's slowest machines would otherwise begin its wait anew, and lengthen it.
+    pub fn is_straggler(&self, pinged: Moment) -> bool {
+        self.silent_alone >= BEAT * 2 && pinged + BEAT * 2 < self.answered_up_to
+    }
+
+    pub fn handle_pong(&mut self, now: Moment, pinged: Moment, hearing: &mut Hearing) {
+        self.answered_up_to = self.answered_up_to.max(pinged.min(now));
         if let Some(question) = self.unanswered.filter(|_| self.can_go_dark()) {
             let lull = hearing.lulls.at(now);
             *lull = (hearing.clock - question.since_hearing).max(*lull);

@@ -170,6 +170,9 @@ impl FailureMonitor {
         network: &mut Network,
     ) {
         let Some(watch) = self.watches.get_mut(&from.id) else { return };
+        if self.racks.get(rack_of(&self.image, from.id)).is_some_and(|rack| rack.is_straggler(pinged)) {
+            return;
+        }
         if watch.is_knocked_at() {
             self.next_review = now;
         }
@@ -178,7 +181,7 @@ impl FailureMonitor {
         let is_prompt = watch.handle_pong(now, from.incarnation, pinged, stall, self.network.longest);
         let were_we_awake = pinged >= self.woke && now - self.reviewed <= BEAT * 2;
         if let Some(rack) = self.racks.get_mut(rack_of(&self.image, from.id)) {
-            rack.handle_pong(now, &mut self.hearing);
+            rack.handle_pong(now, pinged, &mut self.hearing);
             if is_prompt && were_we_awake {
                 rack.round_trip.sample(now - pinged);
             }
