@@ -42,7 +42,7 @@ pub struct Layout {
     has_equal_racks: bool,
     /// The peers that a broker should share partitions with. Fewer make fuller replication batches and fewer
     /// fatal triples; more spread a dead broker's load wider.
-    pub scatter_width: usize,
+    scatter_width: usize,
     seats: FxHashMap<BrokerId, HostIndex>,
     /// For each pair of hosts, the partitions that both hold.
     shared: Vec<u32>,

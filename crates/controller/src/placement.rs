@@ -42,9 +42,6 @@ impl Zeal {
 
 /// Needs `copies` hosts that are not draining. `growing` is the topic, if it exists.
 pub fn place(layout: &mut Layout, growing: Option<&Topic>, count: u32, copies: usize) -> Vec<Vec<BrokerId>> {
-    if let (None, Ok(density)) = (growing, std::env::var("LEADERS_EACH")) && count < 50 {
-        return place_in_cells(layout, count as usize, copies, density.parse().expect("a number"));
-    }
     let mut shares = vec![Share::default(); layout.hosts.len()];
     for partition in growing.iter().flat_map(|topic| topic.partitions.iter()) {
         for (position, seat) in layout.seats(partition.destination()).into_iter().enumerate() {
@@ -76,32 +73,6 @@ pub fn place(layout: &mut Layout, growing: Option<&Topic>, count: u32, copies: u
         layout.hosts.iter().filter(|host| !host.draining).map(|host| host.firsts).min().unwrap_or(0);
     close_gaps(layout, &mut shares, &mut groups, Zeal::AsBalancing { fewest_firsts });
     groups.iter().map(|group| layout.brokers(group)).collect()
-}
-
-/// An experiment, for equal racks: all copies of a topic lie on the hosts that lead it, and each leads `density` partitions.
-fn place_in_cells(layout: &mut Layout, count: usize, copies: usize, density: usize) -> Vec<Vec<BrokerId>> {
-    let (turns, rows) = (turns(layout), (layout.scatter_width / 2) as u32);
-    let mut home = Vec::from_iter(0..layout.hosts.len());
-    home.sort_by_key(|&seat| (layout.hosts[seat].firsts, turns[seat], seat));
-    home.truncate(count.div_ceil(density).next_multiple_of(copies));
-    let mut leaders = Vec::from_iter(home.iter().copied().cycle().take(count));
-    begin_elsewhere(layout, &mut leaders);
-    let mut follows = vec![0; layout.hosts.len()];
-    let place_one = |leader: HostIndex| {
-        let mut group: HostIndexes = smallvec![leader];
-        while group.len() < copies {
-            let rank = |&seat: &HostIndex| {
-                let is_far = (turns[seat] - 1) / rows != (turns[leader] - 1) / rows;
-                (layout.rack_mates(seat, &group), is_far, follows[seat], layout.follows(seat, leader))
-            };
-            let next = home.iter().copied().filter(|it| !group.contains(it)).min_by_key(rank).expect("room");
-            follows[next] += 1;
-            group.push(next);
-        }
-        layout.add(&group);
-        layout.brokers(&group)
-    };
-    leaders.into_iter().map(place_one).collect()
 }
 
 /// The last partitions have little choice of followers, and can leave a gap that balancing would close by moving a

@@ -109,10 +109,6 @@ impl Link {
             producer.subject.ledger(partition).sent(producer.id(ticket), ticket.count);
             let records = self.encode(partition, ticket, batch);
             bytes += records.len();
-            let trace = &mut state.routes[partition].trace.0;
-            if trace[1] > 0 && trace[2] == 0 {
-                trace[2] = now;
-            }
             batches.push((partition, ticket));
             data.push(
                 PartitionProduceData::default().with_index(partition as i32).with_records(Some(records)),

@@ -43,8 +43,6 @@ struct Route {
     /// Where its batches in flight have gone. Later ones must follow them.
     broker: BrokerId,
     place: Place,
-    /// When it was cut off, given a new leader, sent there, and answered; and whether that needed a connection.
-    trace: ([Micros; 4], bool),
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -69,7 +67,7 @@ impl Producer {
     pub fn new(context: Arc<Context>, subject: Arc<Subject>, index: u32, outfit: Outfit) -> Self {
         let Outfit { id: kafka_id, epoch, client, topic } = outfit;
         let lane = || Lane::new(epoch, subject.stream.batch_bytes);
-        let route = |_| Route { lane: lane(), broker: BrokerId(-1), place: Place::Idle, trace: Default::default() };
+        let route = |_| Route { lane: lane(), broker: BrokerId(-1), place: Place::Idle };
         let routes = subject.partitions().map(route).collect();
         let state = Mutex::new(State { routes, queues: FxHashMap::default(), resting: Vec::new() });
         Self { context, subject, index, kafka_id, client, topic, state }
@@ -90,10 +88,6 @@ impl Producer {
             let Some(leader) = self.topic.leader(partition as i32) else {
                 return self.rest(state, partition);
             };
-            if route.broker != leader && route.trace.0[0] > 0 && route.trace.0[1] == 0 {
-                route.trace.0[1] = self.context.clock.now();
-                route.trace.1 = !state.queues.contains_key(&leader);
-            }
             route.broker = leader;
         }
         let queue = state.queues.entry(route.broker).or_insert_with(|| {
@@ -163,16 +157,7 @@ impl Producer {
                     ticket.count,
                 );
                 if let Some(batch) = lane.acknowledge(ticket) {
-                    let now = self.context.clock.now();
-                    self.context.tally().acknowledged(&batch.writes, now);
-                    let (trace, is_new) = &mut state.routes[partition].trace;
-                    if trace[2] > 0 && trace[3] == 0 {
-                        trace[3] = now;
-                    }
-                    if trace[3] > 0 && batch.writes.last().is_some_and(|it| it.due + 250_000 > trace[2]) {
-                        eprintln!("TRACE {trace:?} {now} {is_new}");
-                        *trace = [0; 4];
-                    }
+                    self.context.tally().acknowledged(&batch.writes, self.context.clock.now());
                 }
                 self.schedule(state, partition);
             }
@@ -192,10 +177,6 @@ impl Producer {
     fn unanswered(self: &Arc<Self>, partition: usize, ticket: Ticket, cause: &str) {
         let state = &mut *self.state();
         if state.routes[partition].lane.awaits(ticket) {
-            let trace = &mut state.routes[partition].trace.0;
-            if trace[0] == 0 {
-                trace[0] = self.context.clock.now();
-            }
             self.retry(state, partition, cause);
         }
     }
