@@ -57,6 +57,11 @@ impl Layout {
         self.has_equal_racks && partitions >= self.racks
     }
 
+    /// So many hosts of each rack give each of them its peers. None unless there are several racks, all equal.
+    pub fn rows_of_a_cell(&self) -> Option<usize> {
+        (self.has_equal_racks && self.racks > 1).then(|| self.scatter_width.div_ceil(self.racks - 1))
+    }
+
     pub fn of(image: &Image) -> Self {
         let mut names = FxHashMap::default();
         let mut hosts = Vec::new();

@@ -1,8 +1,9 @@
 //! Choosing brokers for new partitions.
 //!
 //! Leaders are dealt round like cards, but first one to each rack. Each follower is then the best by a list of wishes, in order: a rack
-//! that the partition does not use yet, the fittest broker, no peers beyond the scatter width, and the
-//! least load. Copysets are not planned but grow out of the third wish, so they adapt as brokers come and go.
+//! that the partition does not use yet, the fittest broker, no peers beyond the scatter width, the leader's
+//! [cell](crate::cells), a broker that leads the topic too, and the least load. Copysets are not planned but grow out of the third wish, so they adapt
+//! as brokers come and go. The fifth spares clients new connections after a failover.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeSet, BinaryHeap};
@@ -11,6 +12,7 @@ use shoal_base::BrokerId;
 use shoal_metadata::{Task, Topic};
 use smallvec::smallvec;
 
+use crate::cells::Cells;
 use crate::layout::{Host, HostIndex, HostIndexes, Layout, is_worth_evening};
 
 /// What each host has of the topic that is being placed.
@@ -50,7 +52,9 @@ pub fn place(layout: &mut Layout, growing: Option<&Topic>, count: u32, copies: u
         }
     }
     let whole = count as usize + growing.map_or(0, |topic| topic.partitions.len());
-    let mut leaders = deal_leaders(layout, &mut shares, count, layout.leads_in_every_rack(whole));
+    let cells = Cells::of(layout);
+    let prefers_leaders = cells.are_several() && can_bear_a_gap(layout, copies as u32);
+    let mut leaders = deal_leaders(layout, &cells, &mut shares, count, layout.leads_in_every_rack(whole));
     if growing.is_none() {
         begin_elsewhere(layout, &mut leaders);
     }
@@ -59,7 +63,7 @@ pub fn place(layout: &mut Layout, growing: Option<&Topic>, count: u32, copies: u
     let place_one = |leader| {
         let mut group: HostIndexes = smallvec![leader];
         while group.len() < copies {
-            let next = follower(layout, &shares, &group);
+            let next = follower(layout, &cells, &shares, &group, prefers_leaders);
             shares[next].copies += 1;
             group.push(next);
         }
@@ -68,16 +72,23 @@ pub fn place(layout: &mut Layout, growing: Option<&Topic>, count: u32, copies: u
         group
     };
     let mut groups = Vec::from_iter(leaders.into_iter().map(place_one));
-    close_gaps(layout, &mut shares, &mut groups, Zeal::Gentle);
+    close_gaps(layout, &cells, &mut shares, &mut groups, Zeal::Gentle);
     let fewest_firsts =
         layout.hosts.iter().filter(|host| !host.draining).map(|host| host.firsts).min().unwrap_or(0);
-    close_gaps(layout, &mut shares, &mut groups, Zeal::AsBalancing { fewest_firsts });
+    close_gaps(layout, &cells, &mut shares, &mut groups, Zeal::AsBalancing { fewest_firsts });
     groups.iter().map(|group| layout.brokers(group)).collect()
+}
+
+/// Whether every host has so many copies that one more topic's would not set off balancing. Until then a topic may well be
+/// most of the cluster's load, and its copies are spread as widely as they can be.
+fn can_bear_a_gap(layout: &Layout, gap: u32) -> bool {
+    let open = layout.hosts.iter().filter(|host| !host.draining);
+    open.map(|host| host.copies).min().is_some_and(|fewest| !is_worth_evening(fewest + gap, fewest))
 }
 
 /// The last partitions have little choice of followers, and can leave a gap that balancing would close by moving a
 /// copy. Here that costs nothing, since no copy exists yet.
-fn close_gaps(layout: &mut Layout, shares: &mut [Share], groups: &mut [HostIndexes], zeal: Zeal) {
+fn close_gaps(layout: &mut Layout, cells: &Cells, shares: &mut [Share], groups: &mut [HostIndexes], zeal: Zeal) {
     let open = layout.hosts.iter().filter(|host| !host.draining);
     let Some(fewest) = open.map(|host| host.copies).min() else { return };
     for group in groups.iter_mut().rev() {
@@ -85,7 +96,7 @@ fn close_gaps(layout: &mut Layout, shares: &mut [Share], groups: &mut [HostIndex
         for position in (1..group.len()).chain(matches!(zeal, Zeal::AsBalancing { .. }).then_some(0)) {
             let from = group[position];
             if zeal.closes(&layout.hosts[from], fewest)
-                && let Some(to) = emptier_host(layout, shares, group, from, zeal)
+                && let Some(to) = emptier_host(layout, cells, shares, group, from, zeal)
             {
                 layout.remove(group);
                 group[position] = to;
@@ -102,6 +113,7 @@ fn close_gaps(layout: &mut Layout, shares: &mut [Share], groups: &mut [HostIndex
 /// One that is as fit as `from`, and in as good a rack. It takes a leader's place only if that leaves the leaders as even.
 fn emptier_host(
     layout: &Layout,
+    cells: &Cells,
     shares: &[Share],
     group: &[HostIndex],
     from: HostIndex,
@@ -109,8 +121,10 @@ fn emptier_host(
 ) -> Option<HostIndex> {
     let (giver, rest) =
         (&layout.hosts[from], HostIndexes::from_iter(group.iter().copied().filter(|&it| it != from)));
-    let harm =
-        |seat: HostIndex| (layout.needless_pairs(seat, &rest), shares[seat].copies >= shares[from].copies);
+    let harm = |seat: HostIndex| {
+        let is_apart = cells.are_apart(seat, from);
+        (layout.needless_pairs(seat, &rest), is_apart, shares[seat].copies >= shares[from].copies)
+    };
     let is_last_in_its_rack = || {
         let firsts = |in_rack: bool| {
             layout
@@ -134,19 +148,20 @@ fn emptier_host(
                     && shares[seat].firsts < shares[from].firsts
                     && (host.rack == giver.rack || !is_last_in_its_rack()))
             && layout.rack_mates(seat, &rest) <= layout.rack_mates(from, &rest)
-            && (matches!(zeal, Zeal::AsBalancing { .. }) || harm(seat) == (0, false))
+            && (matches!(zeal, Zeal::AsBalancing { .. }) || harm(seat) == (0, false, false))
     };
     (0..layout.hosts.len()).filter(is_better).min_by_key(|&seat| (harm(seat), layout.hosts[seat].copies))
 }
 
 fn deal_leaders(
     layout: &Layout,
+    cells: &Cells,
     shares: &mut [Share],
     count: u32,
     leads_in_every_rack: bool,
 ) -> Vec<HostIndex> {
     let fittest = layout.hosts.iter().filter(|host| !host.draining).map(|host| host.fitness).max();
-    let hosts = layout.hosts.iter().zip(turns(layout)).enumerate();
+    let hosts = layout.hosts.iter().zip(cells.dealing_order(layout)).enumerate();
     let mut queue: BinaryHeap<_> = hosts
         .filter(|(_, (host, _))| Some(host.fitness) == fittest && !host.draining)
         .map(|(seat, (host, turn))| Reverse((shares[seat].firsts, host.firsts, turn, seat)))
@@ -184,24 +199,14 @@ fn begin_elsewhere(layout: &mut Layout, leaders: &mut [HostIndex]) {
     layout.hosts[leaders[0]].topics_begun += 1;
 }
 
-/// Each host's number within its rack. Dealing by it spreads even a small topic's leaders over the racks.
-fn turns(layout: &Layout) -> Vec<u32> {
-    let mut seen = vec![0; layout.hosts.len()];
-    let turn = |rack: usize| {
-        seen[rack] += 1;
-        seen[rack]
-    };
-    layout.hosts.iter().map(|host| host.rack).map(turn).collect()
-}
-
-fn follower(layout: &Layout, shares: &[Share], group: &[HostIndex]) -> HostIndex {
+fn follower(layout: &Layout, cells: &Cells, shares: &[Share], group: &[HostIndex], prefers_leaders: bool) -> HostIndex {
     let is_free = |seat: &HostIndex| !layout.hosts[*seat].draining && !group.contains(seat);
     let rank = |&seat: &HostIndex| {
         let host = &layout.hosts[seat];
         // The last term evens out a leader's followers, who inherit its partitions when it dies.
         let load = shares[seat].copies + host.copies + layout.follows(seat, group[0]);
         let fit = (layout.rack_mates(seat, group), Reverse(host.fitness), layout.needless_pairs(seat, group));
-        (fit, load)
+        (fit, cells.are_apart(seat, group[0]), prefers_leaders && shares[seat].firsts == 0, load)
     };
     // Looking only among the leader's peers keeps the cost of a partition apart from the cluster's size.
     let leader = group[0];

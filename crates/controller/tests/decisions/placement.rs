@@ -8,6 +8,7 @@ use rand::{RngExt, SeedableRng};
 use shoal_base::BrokerId;
 use shoal_metadata::{Admin, NewPartitions};
 
+use crate::traffic::Traffic;
 use crate::world::{P, World};
 
 proptest! {
@@ -145,5 +146,105 @@ fn a_topic_made_while_a_rack_is_down_keeps_a_place_for_it() {
         assert_eq!(world.racks_of(partition), 3);
         assert_eq!(partition.in_sync().filter(|&broker| world.image.is_live(broker)).count(), 2);
         assert_eq!(partition.in_sync().count(), 2);
+    }
+}
+
+/// With two cells of 30 brokers, and enough copies on each broker that one topic is a small part of them.
+fn filled_cells() -> World {
+    let mut world = World::new(60, 3);
+    world.create(8, 180);
+    world
+}
+
+#[test]
+fn in_a_large_cluster_a_racks_loss_gives_a_topic_no_leader_that_its_clients_do_not_know() {
+    let mut world = filled_cells();
+    world.create(40, 18);
+    assert_eq!(world.strange_followers()[8..], [0; 40]);
+    for topic in world.image.topics() {
+        assert!(world.spread(topic.partitions.iter().filter_map(|it| it.leader)).gap() <= 1);
+    }
+    world.run_to_rest();
+    assert_eq!((world.leader_moves, world.copies_begun), (0, 0));
+    assert!(world.peers().most <= 20, "{:?}", world.peers());
+}
+
+#[test]
+fn the_first_topic_of_a_large_cluster_has_copies_on_every_broker() {
+    let mut world = World::new(60, 3);
+    world.create(1, 20);
+    assert!(world.copies().gap() <= 2 && world.copies().least + world.copies().most <= 2, "{:?}", world.copies());
+}
+
+#[test]
+fn small_topics_leave_a_dead_brokers_load_to_many_peers() {
+    let mut world = filled_cells();
+    world.create(2000, 3);
+    let led = world.leaders().most;
+    world.fence([4]);
+    assert!(world.leaders().most <= led + led / 8, "{led}, and then {:?}", world.leaders());
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(64))]
+
+    #[test]
+    fn topics_in_cells_are_balanced_and_need_no_repair(
+        racks in 2..6,
+        per_rack in 4..14,
+        topics in prop::collection::vec(prop_oneof![1..20u32, 1..400u32], 1..16),
+    ) {
+        let mut world = World::new(racks * per_rack, racks);
+        world.set("placement.peers", "6");
+        topics.into_iter().for_each(|partitions| world.create(1, partitions));
+        for (_, partition) in world.image.partitions() {
+            prop_assert_eq!(world.racks_of(partition), racks.min(3) as usize);
+        }
+        world.run_to_rest();
+        prop_assert_eq!((world.leader_moves, world.copies_begun), (0, 0));
+    }
+}
+
+#[test]
+#[ignore = "a measurement"]
+fn what_a_placement_costs_in_a_failure_and_under_a_hot_topic() {
+    for peers in ["20", "12", "8"] {
+        let full_size = || {
+            let mut world = World::new(300, 3);
+            world.set("placement.peers", peers);
+            world.create(400, 100);
+            world.run_to_rest();
+            world
+        };
+        let mut world = full_size();
+        let copysets = BTreeSet::from_iter(world.image.partitions().map(|it| BTreeSet::from_iter(it.1.brokers())));
+        let strangers = world.strange_followers().iter().sum::<usize>() / 400;
+        println!("{peers}: peers {:?}, {} copysets, {strangers} strange followers", world.peers(), copysets.len());
+        let most_led_without = |dead| {
+            world.fence([dead]);
+            let most = world.leaders().most;
+            world.restart([dead]);
+            world.run_to_rest();
+            most
+        };
+        println!("    a broker dies: {:?}", (1..300).step_by(15).map(most_led_without).max());
+        world.fence((1..300).step_by(3));
+        println!("    a rack dies: {:?}", world.leaders());
+
+        let one_hot = |rank: u32| if rank == 1 { 44.0 } else { 1.0 };
+        let zipf = |rank: u32| f64::from(rank).powf(-0.9);
+        for (name, weight) in [("a tenth in one topic", one_hot as fn(u32) -> f64), ("Zipf", zipf)] {
+            let (mut world, mut traffic) = (full_size(), Traffic::none(1));
+            let sum: f64 = (1..=400).map(weight).sum();
+            for (number, topic) in (0..).zip(world.image.topics()) {
+                let rate = 15_000.0 * weight((number * 37 + 123) % 400 + 1) / sum;
+                traffic.rates.extend(topic.partitions().map(|(id, _)| (id, rate)));
+            }
+            let busiest = |it: &Traffic, world: &World| [it.led(world).most, it.held(world).most];
+            let before = busiest(&traffic, &world);
+            let even = traffic.run_until_even(&mut world, 90);
+            let (after, moves) = (busiest(&traffic, &world), (world.leader_moves, world.copies_begun));
+            println!("    {name}: {before:.2?}, even after {even:?}, at {after:.2?} with {moves:?} moves");
+        }
     }
 }

@@ -11,7 +11,7 @@ use shoal_base::{
 use shoal_controller::Controller;
 use shoal_metadata::{
     Admin, AgeClock, Delta, DiskMark, DiskUsage, Endpoint, Image, InSyncProposal, LogDisk, LogReport,
-    NewPartitions, Partition, Record, RefusalKind, Registration, ReplicaState, Request, Usage, UsageReport,
+    NewPartitions, Partition, Record, RefusalKind, Registration, ReplicaState, Request, Topic, Usage, UsageReport,
 };
 
 /// The first partition of the first topic.
@@ -387,6 +387,15 @@ impl World {
                 .flat_map(|a| partition.brokers().filter(move |&b| a != b).map(move |b| (a, b)))
         });
         self.spread(pairs.collect::<BTreeSet<_>>().into_iter().map(|(broker, _)| broker))
+    }
+
+    /// For each topic, its followers on brokers that lead none of it. A client would need a new connection for each.
+    pub fn strange_followers(&self) -> Vec<usize> {
+        let of_topic = |topic: &Topic| {
+            let leaders = BTreeSet::from_iter(topic.partitions.iter().filter_map(|it| it.leader));
+            topic.partitions.iter().flat_map(|it| it.brokers()).filter(|it| !leaders.contains(it)).count()
+        };
+        self.image.topics().map(of_topic).collect()
     }
 
     /// How often each live broker that is not draining is named.
