@@ -29,8 +29,6 @@ pub struct Host {
     pub copies: u32,
     /// The partitions that prefer it as their leader.
     pub firsts: u32,
-    /// Those of them that are partition 0 of their topic.
-    pub topics_begun: u32,
     pub peers: Vec<HostIndex>,
 }
 
@@ -48,6 +46,8 @@ pub struct Layout {
     shared: Vec<u32>,
     /// Of those, the ones that prefer the first of the pair as their leader.
     led: Vec<u32>,
+    /// For each host and each partition number below the count of hosts, the topics in which it is the preferred leader of that.
+    numbers_led: Vec<u32>,
 }
 
 impl Layout {
@@ -70,8 +70,8 @@ impl Layout {
             let (rack, open) = names.entry(broker.rack()).or_insert((unused, 0));
             *open += usize::from(!broker.draining);
             let (fitness, draining) = (broker.fitness(), broker.draining);
-            let (id, rack, (copies, firsts, topics_begun, peers)) = (broker.id(), *rack, Default::default());
-            hosts.push(Host { id, rack, fitness, draining, copies, firsts, topics_begun, peers });
+            let (id, rack, (copies, firsts, peers)) = (broker.id(), *rack, Default::default());
+            hosts.push(Host { id, rack, fitness, draining, copies, firsts, peers });
         }
         let sizes = Vec::from_iter(names.values().map(|&(_, open)| open).filter(|&open| open > 0));
         let mut layout = Self {
@@ -81,16 +81,28 @@ impl Layout {
             seats: hosts.iter().enumerate().map(|(seat, host)| (host.id, seat)).collect(),
             shared: vec![0; hosts.len() * hosts.len()],
             led: vec![0; hosts.len() * hosts.len()],
+            numbers_led: vec![0; hosts.len() * hosts.len()],
             hosts,
         };
         for (id, partition) in image.partitions() {
             let seats = layout.seats(partition.destination());
             layout.add(&seats);
-            if let (0, Some(&leader)) = (id.index, seats.first()) {
-                layout.hosts[leader].topics_begun += 1;
+            if let Some(&leader) = seats.first() {
+                layout.note_number(leader, id.index as usize);
             }
         }
         layout
+    }
+
+    pub fn note_number(&mut self, leader: HostIndex, number: usize) {
+        if number < self.hosts.len() {
+            self.numbers_led[number * self.hosts.len() + leader] += 1;
+        }
+    }
+
+    /// In how many topics the host leads the partition of this number, which is below the count of hosts.
+    pub fn leads_number(&self, seat: HostIndex, number: usize) -> u32 {
+        self.numbers_led[number * self.hosts.len() + seat]
     }
 
     pub fn seats(&self, brokers: impl IntoIterator<Item = BrokerId>) -> HostIndexes {

@@ -56,7 +56,7 @@ pub fn place(layout: &mut Layout, growing: Option<&Topic>, count: u32, copies: u
     let prefers_leaders = cells.are_several() && can_bear_a_gap(layout, copies as u32);
     let mut leaders = deal_leaders(layout, &cells, &mut shares, count, layout.leads_in_every_rack(whole));
     if growing.is_none() {
-        begin_elsewhere(layout, &mut leaders);
+        begin_elsewhere(layout, &cells, &mut leaders);
     }
     // The leaders count from the start, so that followers fill exactly the gaps that they leave.
     leaders.iter().for_each(|&leader| layout.add(&[leader]));
@@ -191,12 +191,18 @@ fn deal_leaders(
 
 /// Topics that share their keys are busiest in the same partition. If their size and the cluster's have a common factor,
 /// dealing alone would give that partition of every topic to the same few brokers.
-fn begin_elsewhere(layout: &mut Layout, leaders: &mut [HostIndex]) {
-    let Some(start) = (0..leaders.len()).min_by_key(|&at| layout.hosts[leaders[at]].topics_begun) else {
-        return;
-    };
-    leaders.rotate_left(start);
-    layout.hosts[leaders[0]].topics_begun += 1;
+///
+/// While the order of dealing is fixed, it is enough to choose who begins. Cells shuffle it, so there each number is chosen for.
+fn begin_elsewhere(layout: &mut Layout, cells: &Cells, leaders: &mut [HostIndex]) {
+    let width = layout.hosts.len();
+    let chosen = if cells.are_several() { width } else { 1 };
+    for number in 0..leaders.len().min(chosen) {
+        let rest = &mut leaders[number..];
+        let start = (0..rest.len().min(width)).min_by_key(|&at| layout.leads_number(rest[at], number));
+        let start = start.expect("a leader is left");
+        if cells.are_several() { rest.swap(0, start) } else { rest.rotate_left(start) }
+        layout.note_number(rest[0], number);
+    }
 }
 
 fn follower(layout: &Layout, cells: &Cells, shares: &[Share], group: &[HostIndex], prefers_leaders: bool) -> HostIndex {

@@ -16,6 +16,9 @@ use crate::round_trip::{Lately, Smoothed};
 use crate::timing::{BEAT, KNOCKS_TO_BE_SURE, is_due, ms};
 use crate::watch::Watch;
 
+/// A spike that a whole rack shares is remembered as about twice its lull.
+const SPIKE_OVER_LULL: u32 = 3;
+
 /// What a monitor hears of the other racks, by which it tells one rack's silence from a spike on its own link.
 #[derive(Default)]
 pub struct Hearing {
@@ -57,6 +60,8 @@ pub struct Rack {
     silent_alone: Duration,
     /// How much of that the network can explain.
     allowance: Duration,
+    /// Single machines have had spikes far longer than any lull. Until that is seen, the next spike may be a whole rack's.
+    are_spikes_single: bool,
 }
 
 impl Rack {
@@ -92,22 +97,24 @@ impl Rack {
     }
 
     pub fn review(&mut self, hearing: &Hearing, network: RoundTrip) {
-        if self.can_go_dark() {
-            self.silent_alone = self.unanswered.map_or(Duration::ZERO, |it| hearing.clock - it.since_hearing);
+        let question = self.unanswered.filter(|_| self.can_go_dark());
+        self.silent_alone = question.map_or(Duration::ZERO, |it| hearing.clock - it.since_hearing);
+        if question.is_some() {
             let of_machines = self.round_trip.bound().max(network.of_a_rack()) / (self.machines - 1);
             let of_uplink = RoundTrip::of(Duration::ZERO, hearing.longest_lull()).spike;
             self.allowance = self.round_trip.mean.max(of_machines).max(of_uplink);
+            self.are_spikes_single = network.spike > hearing.longest_lull() * SPIKE_OVER_LULL;
         }
     }
 
     /// This wait and the rack's allowance, if it alone has been silent for that long.
     pub fn has_outwaited(&self, wait: Duration) -> Option<Duration> {
-        Some(wait + self.allowance).filter(|&wait| self.can_go_dark() && self.silent_alone >= wait)
+        Some(wait + self.allowance).filter(|&wait| self.are_spikes_single && self.silent_alone >= wait)
     }
 
     /// After how long a ping to any of its brokers is overdue, while it alone is quiet.
     pub fn patience(&self) -> Option<Duration> {
-        self.has_outwaited(BEAT * 2).map(|_| (self.allowance / 2).max(BEAT))
+        (self.silent_alone >= BEAT * 2 + self.allowance).then(|| (self.allowance / 2).max(BEAT))
     }
 
     pub fn excuse(&mut self, now: Moment, blind: Duration) {

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use proptest::prelude::*;
 use rand::rngs::SmallRng;
+use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use shoal_base::BrokerId;
 use shoal_metadata::{Admin, NewPartitions};
@@ -157,10 +158,11 @@ fn filled_cells() -> World {
 }
 
 #[test]
-fn in_a_large_cluster_a_racks_loss_gives_a_topic_no_leader_that_its_clients_do_not_know() {
+fn in_a_large_cluster_a_racks_loss_gives_a_topic_hardly_a_leader_that_its_clients_do_not_know() {
     let mut world = filled_cells();
     world.create(40, 18);
-    assert_eq!(world.strange_followers()[8..], [0; 40]);
+    // Of 1,440 followers, a few go elsewhere to keep the copies even.
+    assert!(world.strange_followers()[8..].iter().sum::<usize>() < 15, "{:?}", world.strange_followers());
     for topic in world.image.topics() {
         assert!(world.spread(topic.partitions.iter().filter_map(|it| it.leader)).gap() <= 1);
     }
@@ -177,6 +179,16 @@ fn the_first_topic_of_a_large_cluster_has_copies_on_every_broker() {
 }
 
 #[test]
+fn cells_spread_the_same_partition_of_many_topics_over_all_brokers() {
+    let mut world = World::new(60, 3);
+    world.create(240, 20);
+    for index in 0..20 {
+        let spread = world.spread(world.image.topics().filter_map(|topic| topic.partitions[index].leader));
+        assert!(spread.most <= 8, "partition {index}: {spread:?}");
+    }
+}
+
+#[test]
 fn small_topics_leave_a_dead_brokers_load_to_many_peers() {
     let mut world = filled_cells();
     world.create(2000, 3);
@@ -186,8 +198,6 @@ fn small_topics_leave_a_dead_brokers_load_to_many_peers() {
 }
 
 proptest! {
-    #![proptest_config(ProptestConfig::with_cases(64))]
-
     #[test]
     fn topics_in_cells_are_balanced_and_need_no_repair(
         racks in 2..6,
@@ -231,13 +241,23 @@ fn what_a_placement_costs_in_a_failure_and_under_a_hot_topic() {
         world.fence((1..300).step_by(3));
         println!("    a rack dies: {:?}", world.leaders());
 
+        let mut traffic = Traffic::none(1);
+        let world = full_size();
+        for topic in world.image.topics() {
+            traffic.rng = SmallRng::seed_from_u64(1);
+            traffic.add_keyed(topic, 3750.0, 200_000, 0.9);
+        }
+        println!("    all topics share their keys: {:.2?}", [traffic.led(&world), traffic.held(&world)]);
+
         let one_hot = |rank: u32| if rank == 1 { 44.0 } else { 1.0 };
         let zipf = |rank: u32| f64::from(rank).powf(-0.9);
         for (name, weight) in [("a tenth in one topic", one_hot as fn(u32) -> f64), ("Zipf", zipf)] {
             let (mut world, mut traffic) = (full_size(), Traffic::none(1));
+            let mut ranks = Vec::from_iter(1..=400);
+            ranks.shuffle(&mut SmallRng::seed_from_u64(peers.parse().unwrap()));
             let sum: f64 = (1..=400).map(weight).sum();
-            for (number, topic) in (0..).zip(world.image.topics()) {
-                let rate = 15_000.0 * weight((number * 37 + 123) % 400 + 1) / sum;
+            for (rank, topic) in ranks.into_iter().zip(world.image.topics()) {
+                let rate = 15_000.0 * weight(rank) / sum;
                 traffic.rates.extend(topic.partitions().map(|(id, _)| (id, rate)));
             }
             let busiest = |it: &Traffic, world: &World| [it.led(world).most, it.held(world).most];
