@@ -88,7 +88,13 @@ fn can_bear_a_gap(layout: &Layout, gap: u32) -> bool {
 
 /// The last partitions have little choice of followers, and can leave a gap that balancing would close by moving a
 /// copy. Here that costs nothing, since no copy exists yet.
-fn close_gaps(layout: &mut Layout, cells: &Cells, shares: &mut [Share], groups: &mut [HostIndexes], zeal: Zeal) {
+fn close_gaps(
+    layout: &mut Layout,
+    cells: &Cells,
+    shares: &mut [Share],
+    groups: &mut [HostIndexes],
+    zeal: Zeal,
+) {
     let open = layout.hosts.iter().filter(|host| !host.draining);
     let Some(fewest) = open.map(|host| host.copies).min() else { return };
     for group in groups.iter_mut().rev() {
@@ -200,12 +206,22 @@ fn begin_elsewhere(layout: &mut Layout, cells: &Cells, leaders: &mut [HostIndex]
         let rest = &mut leaders[number..];
         let start = (0..rest.len().min(width)).min_by_key(|&at| layout.leads_number(rest[at], number));
         let start = start.expect("a leader is left");
-        if cells.are_several() { rest.swap(0, start) } else { rest.rotate_left(start) }
+        if cells.are_several() {
+            rest.swap(0, start)
+        } else {
+            rest.rotate_left(start)
+        }
         layout.note_number(rest[0], number);
     }
 }
 
-fn follower(layout: &Layout, cells: &Cells, shares: &[Share], group: &[HostIndex], prefers_leaders: bool) -> HostIndex {
+fn follower(
+    layout: &Layout,
+    cells: &Cells,
+    shares: &[Share],
+    group: &[HostIndex],
+    prefers_leaders: bool,
+) -> HostIndex {
     let is_free = |seat: &HostIndex| !layout.hosts[*seat].draining && !group.contains(seat);
     let rank = |&seat: &HostIndex| {
         let host = &layout.hosts[seat];

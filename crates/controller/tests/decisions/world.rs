@@ -11,7 +11,8 @@ use shoal_base::{
 use shoal_controller::Controller;
 use shoal_metadata::{
     Admin, AgeClock, Delta, DiskMark, DiskUsage, Endpoint, Image, InSyncProposal, LogDisk, LogReport,
-    NewPartitions, Partition, Record, RefusalKind, Registration, ReplicaState, Request, Topic, Usage, UsageReport,
+    NewPartitions, Partition, Record, RefusalKind, Registration, ReplicaState, Request, Topic, Usage,
+    UsageReport,
 };
 
 /// The first partition of the first topic.

@@ -237,7 +237,8 @@ fn unrest(brokers: usize, seed: u64, is_by_rack: bool) -> (bool, usize) {
 #[ignore = "a measurement"]
 fn how_often_a_long_tail_is_taken_for_a_loss() {
     for (brokers, is_by_rack) in [6, 9, 15, 60].into_iter().flat_map(|it| [(it, false), (it, true)]) {
-        let (fences, elections): (Vec<_>, Vec<_>) = (0..40).map(|seed| unrest(brokers, seed, is_by_rack)).unzip();
+        let (fences, elections): (Vec<_>, Vec<_>) =
+            (0..40).map(|seed| unrest(brokers, seed, is_by_rack)).unzip();
         let (fences, elections) = (fences.iter().filter(|it| **it).count(), elections.iter().sum::<usize>());
         println!("FIGURES {brokers} brokers, by rack {is_by_rack}: {fences} fences, {elections} elections");
     }
