@@ -202,6 +202,32 @@ fn time_to_fence_a_rack(brokers: usize, seed: u64) -> Duration {
     result.get()
 }
 
+/// The longest spike of a single machine would explain 2.2 s of silence.
+#[test]
+fn a_rack_of_ten_machines_is_not_allowed_the_spikes_of_one() {
+    let mut times = Vec::from_iter((0..7).map(|seed| time_to_fence_a_rack(30, seed)));
+    times.sort_unstable();
+    assert!(times[3] < secs(2), "{times:?}");
+}
+
+#[test]
+fn a_rack_whose_uplink_has_ever_longer_spikes_is_not_fenced() {
+    script(with_tls(30, 0), async |sim| {
+        sim.set_round_trip(ms(60));
+        sim.sleep(secs(15)).await;
+        let rack = sim.rack_of(sim.controller().unwrap());
+        // Single machines come first, and earn the racks their short wait.
+        let single = rack.iter().map(|&it| (vec![it], 1100));
+        let shared = [200, 280, 400, 600, 900, 1400].map(|delay| (rack.clone(), delay));
+        for (brokers, delay) in single.chain(shared) {
+            brokers.iter().for_each(|&it| sim.set_distance(it, ms(delay)));
+            sim.expect_throughout(ms(delay), "nobody is fenced", || !is_anyone_fenced(sim)).await;
+            sim.set_round_trip(ms(60));
+            sim.expect_throughout(secs(2), "nobody is fenced", || !is_anyone_fenced(sim)).await;
+        }
+    });
+}
+
 #[test]
 #[ignore = "a measurement"]
 fn how_soon_a_rack_is_fenced_in_a_long_tail() {
