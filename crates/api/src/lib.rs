@@ -576,9 +576,9 @@ impl Api {
         ])
     }
 
-    /// How long after one poll the driver should let inputs gather for the next.
-    pub fn pace(&self, now: Moment) -> Duration {
-        self.pace.wait(now)
+    /// How long after one poll the driver should let inputs gather for the next. Unless the load is light, it may wish for more.
+    pub fn pace(&self, now: Moment, wished: Duration) -> Duration {
+        self.pace.wait(now, wished)
     }
 
     /// Whether the driver should leave syncs to another thread, and go on with its turns meanwhile.

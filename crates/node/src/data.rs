@@ -118,6 +118,7 @@ pub struct DataPlane {
     explain_at: Option<Moment>,
     congested: bool,
     is_shedding: bool,
+    wished_pace: Duration,
     /// Only the counts that no other part keeps.
     modes: Modes,
     outputs: Vec<DataOutput>,
@@ -152,6 +153,7 @@ impl DataPlane {
             explain_at: None,
             congested: false,
             is_shedding: false,
+            wished_pace: Duration::ZERO,
             modes: Modes { deciders: config.deciders as u64, ..Modes::default() },
             outputs: vec![DataOutput::Control(FromData::Recovered { disk, verified_restart_of, sealed_by })],
             from_api: Vec::new(),
@@ -375,7 +377,12 @@ impl DataPlane {
 
     /// How long after one poll the driver should let inputs gather for the next, unless it is behind.
     pub fn pace(&self, now: Moment) -> Duration {
-        if self.is_shedding { Duration::ZERO } else { self.api.pace(now) }
+        if self.is_shedding { Duration::ZERO } else { self.api.pace(now, self.wished_pace) }
+    }
+
+    /// For a driver whose own turns would be cheaper if they came only so often. See [`Api::pace`].
+    pub fn wish_for_pace(&mut self, pace: Duration) {
+        self.wished_pace = pace;
     }
 
     /// See [`Api::hands_syncs_over`].

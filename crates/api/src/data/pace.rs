@@ -4,7 +4,7 @@
 //! sends again as soon as it is answered would only be slowed. So the wait is a small share of the time
 //! between one producer's requests: if waiting is what spaces them out, the wait shrinks away.
 //!
-//! Even then writes wait only as long as a [`Shortage`] calls for.
+//! Even then writes wait only as long as a [`Shortage`] calls for, or the driver wishes.
 
 use std::time::Duration;
 
@@ -20,6 +20,8 @@ const WINDOW: Duration = Duration::from_millis(100);
 const SHARE: u32 = 12;
 /// A wait that would gather fewer requests than this is not worth anyone's time.
 const WORTHWHILE: Threshold<u32> = threshold!("api: requests worth gathering", 2, 0);
+/// A broker that would gather fewer than this has CPU to spare, and waits only for a shortage.
+const NOT_LIGHT: u32 = 4;
 /// A turn costs a sync, and a packet for each partner. With so many requests for each of those, more would save next to nothing.
 const ENOUGH: u32 = 8;
 /// A consumer of a few records at a time is answered only this often. Turns lengthen when CPU runs short, and
@@ -36,6 +38,8 @@ pub(crate) struct Pace {
     turns: u32,
     producers: FxHashSet<ConnectionId>,
     wait: Duration,
+    /// The most that the driver may ask for.
+    offered: Duration,
     between_trickles: Duration,
     hands_syncs_over: bool,
     shortage: Shortage,
@@ -72,6 +76,9 @@ impl Pace {
         let worthwhile =
             wait_for(self.requests, producers, partners, elapsed, limit.max(settings.longest_gathering));
         self.wait = worthwhile.min(limit);
+        let usual = worthwhile.min(settings.longest_gathering);
+        self.offered = if usual * self.requests >= elapsed * NOT_LIGHT { usual } else { Duration::ZERO };
+        if let Some(us) = std::env::var("BEAT").ok().and_then(|it| it.parse::<u64>().ok()) { self.wait = Duration::from_micros(us); self.offered = self.wait; }
         // One producer's writes seldom overlap, so a hand-over would only delay them.
         self.hands_syncs_over = self.shortage.has_cpu_to_spare && producers > 1;
         self.between_trickles = match worthwhile {
@@ -87,8 +94,8 @@ impl Pace {
         if self.is_current(now) { self.between_trickles } else { Duration::ZERO }
     }
 
-    pub fn wait(&self, now: Moment) -> Duration {
-        if self.is_current(now) { self.wait } else { Duration::ZERO }
+    pub fn wait(&self, now: Moment, wished: Duration) -> Duration {
+        if self.is_current(now) { self.wait.max(wished.min(self.offered)) } else { Duration::ZERO }
     }
 
     pub fn hands_syncs_over(&self, now: Moment) -> bool {

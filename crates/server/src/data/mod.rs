@@ -14,6 +14,7 @@ mod io_threads;
 mod links;
 mod object_store;
 mod parse_pool;
+mod rhythm;
 mod sync_watchdog;
 #[cfg(test)]
 mod tests;
@@ -44,6 +45,7 @@ pub use self::io_threads::Reports;
 use self::links::Links;
 use self::object_store::ObjectStoreLane;
 use self::parse_pool::ParsePool;
+use self::rhythm::Rhythm;
 use self::sync_watchdog::SyncWatchdog;
 use crate::certificates::Certificates;
 use crate::events::{Mailbox, Reactor, Source};
@@ -56,13 +58,8 @@ use crate::tls_acceptor::TlsAcceptor;
 use crate::workers::Workers;
 use crate::{Error, certified_clients, clock};
 
-/// A data thread whose turns take less than this on average, beside their syncs, has the time to wait for those. It
-/// is less than the clients' part of a turn, so one that is behind with them never waits.
-const SHORT_TURN: Duration = Duration::from_micros(900);
-/// About so many turns make that average.
-const RECENT_TURNS: u32 = 8;
-/// Handing over a shorter sync gains a write under a millisecond, and costs up to half as much CPU again.
-const WORTH_HANDING_OVER: Duration = Duration::from_micros(300);
+/// Handing over a shorter sync gains a write about 2 ms at most, and costs up to twice the CPU.
+const WORTH_HANDING_OVER: Duration = Duration::from_micros(750);
 /// The longest that a disk can hold up clients and links.
 const PATIENCE_WITH_A_SYNC: Duration = Duration::from_millis(5);
 
@@ -96,7 +93,7 @@ pub struct DataLoop {
     /// Of the next turn.
     deadline: Option<Moment>,
     turn_began: Moment,
-    mean_turn: Duration,
+    rhythm: Rhythm,
     /// These are empty between turns.
     mail: Vec<DataMail>,
     inputs: Vec<DataInput>,
@@ -139,7 +136,7 @@ impl DataLoop {
             stop_by: None,
             deadline: Some(Moment::START),
             turn_began: Moment::START,
-            mean_turn: Duration::ZERO,
+            rhythm: Rhythm::default(),
             mail: Vec::new(),
             inputs: Vec::new(),
             outputs: DataOutputs::default(),
@@ -188,7 +185,7 @@ impl DataLoop {
                 Some(sync) if this.may_wait_for_syncs() && this.disk.is_quick(&sync) => {
                     this = this.wait_for(sync, &standby);
                 }
-                sync => sync.into_iter().for_each(|sync| this.disk.wal.run(sync)),
+                sync => sync.into_iter().for_each(|sync| this.hand_over(sync)),
             }
             if let ControlFlow::Break(outcome) = this.finish_turn() {
                 return outcome;
@@ -200,7 +197,7 @@ impl DataLoop {
     fn may_wait_for_syncs(&self) -> bool {
         let hands_over =
             self.plane.hands_syncs_over(self.turn_began) && self.disk.mean_sync() > WORTH_HANDING_OVER;
-        self.mean_turn < SHORT_TURN
+        self.rhythm.are_turns_short()
             && !self.io_threads.are_employed()
             && !self.plane.replicas().are_away()
             && !hands_over
@@ -211,7 +208,7 @@ impl DataLoop {
             let mut this = standby.take_over();
             this.deadline = Some(Moment::START);
             while !standby.is_wanted_back() {
-                this.begin_turn().into_iter().for_each(|sync| this.disk.wal.run(sync));
+                this.begin_turn().into_iter().for_each(|sync| this.hand_over(sync));
                 if let ControlFlow::Break(outcome) = this.finish_turn() {
                     return this.control.send(ControlMail::DataEnded(outcome));
                 }
@@ -227,7 +224,9 @@ impl DataLoop {
         self.reactor.wait(self.deadline, &mut self.mail);
         self.turn_began = clock::moment();
         self.deciders.note_turn(Some(self.turn_began));
+        self.plane.wish_for_pace(self.rhythm.beat());
         self.take_in();
+        self.rhythm.note_work(clock::moment() - self.turn_began);
         // A sync that the thread would wait for is left to the next turn if that follows at once. What has just come in is
         // then passed on before the sync, and not after it.
         let is_put_off = !is_left_over
@@ -238,14 +237,23 @@ impl DataLoop {
         if is_put_off { None } else { self.plane.next_sync(clock::now()) }
     }
 
+    fn hand_over(&mut self, sync: Job) {
+        self.rhythm.note_sync(None);
+        self.disk.wal.run(sync);
+    }
+
     fn wait_for(self: Box<Self>, sync: Job, standby: &SyncWatchdog<Box<Self>>) -> Box<Self> {
         let (sync, mailbox) = (self.disk.wal.prepare(sync), self.reactor.mailbox());
         standby.put_down(self, PATIENCE_WITH_A_SYNC);
+        let began = clock::moment();
         let (done, baton) = sync();
         let mut this = standby.pick_up(|| done.into_iter().for_each(|done| mailbox.send(done)));
         drop(baton);
+        let ended = clock::moment();
+        this.rhythm.note_sync(Some(ended - began));
         this.reactor.wait(Some(Moment::START), &mut this.mail);
         this.take_in();
+        this.rhythm.note_work(clock::moment() - ended);
         this
     }
 
@@ -292,7 +300,7 @@ impl DataLoop {
         let (now, mut outputs) = (clock::now(), mem::take(&mut self.outputs));
         turn::serve(self, now, &mut outputs)?;
         self.outputs = outputs;
-        self.mean_turn = (self.mean_turn * (RECENT_TURNS - 1) + (clock::moment() - now.at)) / RECENT_TURNS;
+        self.rhythm.note_turn(clock::moment() - now.at);
 
         let accepting = self.listeners.iter().filter_map(|(listener, _)| listener.deadline()).min();
         let Pause { gathering, deadline } = turn::pause(self, now.at, self.links.here.deadline());
