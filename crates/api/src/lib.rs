@@ -576,7 +576,7 @@ impl Api {
         ])
     }
 
-    /// How long after one poll the driver should let inputs gather for the next. Unless the load is light, it may wish for more.
+    /// How long after one poll the driver should let inputs gather for the next. With many producers it may wish for more.
     pub fn pace(&self, now: Moment, wished: Duration) -> Duration {
         self.pace.wait(now, wished)
     }

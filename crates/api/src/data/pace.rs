@@ -20,8 +20,6 @@ const WINDOW: Duration = Duration::from_millis(100);
 const SHARE: u32 = 12;
 /// A wait that would gather fewer requests than this is not worth anyone's time.
 const WORTHWHILE: Threshold<u32> = threshold!("api: requests worth gathering", 2, 0);
-/// A broker that would gather fewer than this has CPU to spare, and waits only for a shortage.
-const NOT_LIGHT: u32 = 4;
 /// A turn costs a sync, and a packet for each partner. With so many requests for each of those, more would save next to nothing.
 const ENOUGH: u32 = 8;
 /// A consumer of a few records at a time is answered only this often. Turns lengthen when CPU runs short, and
@@ -76,9 +74,7 @@ impl Pace {
         let worthwhile =
             wait_for(self.requests, producers, partners, elapsed, limit.max(settings.longest_gathering));
         self.wait = worthwhile.min(limit);
-        let usual = worthwhile.min(settings.longest_gathering);
-        self.offered = if usual * self.requests >= elapsed * NOT_LIGHT { usual } else { Duration::ZERO };
-        if let Some(us) = std::env::var("BEAT").ok().and_then(|it| it.parse::<u64>().ok()) { self.wait = Duration::from_micros(us); self.offered = self.wait; }
+        self.offered = worthwhile.min(settings.longest_gathering);
         // One producer's writes seldom overlap, so a hand-over would only delay them.
         self.hands_syncs_over = self.shortage.has_cpu_to_spare && producers > 1;
         self.between_trickles = match worthwhile {

@@ -1,8 +1,8 @@
 //! When a data thread waits for syncs itself, and how long it then rests.
 //!
-//! Whatever its load, such a thread would go from one sync straight to the next, and pay for a sync and a packet to each partner
-//! every time. It would never look [short of CPU](shoal_node::ThreadTimes), since it sleeps in the syncs. So it rests for as long as
-//! it has worked, as far as [the load allows](shoal_node::DataPlane::wish_for_pace). See journal/resting-between-syncs.md.
+//! Such a thread would go from one sync straight to the next, and pay for a sync and a packet to each partner every time. It would
+//! never look [short of CPU](shoal_node::ThreadTimes), since it sleeps in the syncs. So where that is dear it rests, as far as
+//! [its producers bear it](shoal_node::DataPlane::wish_for_pace). See journal/resting-between-syncs.md.
 
 use std::mem;
 use std::time::Duration;
@@ -12,6 +12,10 @@ use std::time::Duration;
 const SHORT_TURN: Duration = Duration::from_micros(900);
 /// About so many turns, or rounds, make an average.
 const RECENT: u32 = 8;
+/// Rounds of so little work earn no rest, which would double a quick write's wait.
+const CHEAP_ROUND: Duration = Duration::from_micros(250);
+/// Work beyond that earns this many times as much. Resting makes the next round larger, so with more a beat could keep itself up.
+const REST_FOR_WORK: u32 = 2;
 /// Of a stall, only so much counts.
 const LONGEST_COUNTED: Duration = Duration::from_millis(2);
 
@@ -51,7 +55,8 @@ impl Rhythm {
 
     /// From the start of one turn to that of the next.
     pub fn beat(&self) -> Duration {
-        self.mean_wait + 2 * self.mean_work
+        let rest = self.mean_work.saturating_sub(CHEAP_ROUND) * REST_FOR_WORK;
+        if rest.is_zero() { rest } else { self.mean_wait + self.mean_work + rest }
     }
 }
 
@@ -73,11 +78,12 @@ mod tests {
     }
 
     #[test]
-    fn it_rests_as_long_as_it_works_between_two_of_its_own_syncs() {
+    fn only_dear_rounds_between_its_own_syncs_earn_a_rest() {
         let rhythm = &mut Rhythm::default();
-        assert_eq!(beat_after(rhythm, &[300], Some(500)), 1100);
-        assert_eq!(beat_after(rhythm, &[100, 200], Some(500)), 1100, "a sync was put off for a turn");
-        assert_eq!(beat_after(rhythm, &[300], None), 0);
+        assert_eq!(beat_after(rhythm, &[400], Some(500)), 1200);
+        assert_eq!(beat_after(rhythm, &[200, 200], Some(500)), 1200, "a sync was put off for a turn");
+        assert_eq!(beat_after(rhythm, &[400], None), 0);
+        assert_eq!(beat_after(rhythm, &[240], Some(1000)), 0);
     }
 
     #[test]
