@@ -14,6 +14,7 @@ use shoal_base::Moment;
 use shoal_node::Deciding;
 
 use super::disk::WalLane;
+use super::dismissal::Dismissal;
 use crate::clock;
 use crate::events::Mailbox;
 use crate::health_check::HealthCheck;
@@ -22,7 +23,7 @@ use crate::mail::DataMail;
 const WINDOW: Duration = Duration::from_millis(100);
 /// The deciders leave when the data thread uses this share of a core.
 const BUSY: f64 = 0.8;
-/// They come home once they and the data thread together have taken less than this. Without the hand-overs it needs less still.
+/// They come home once they and the data thread together have taken less than this, and sooner [on trial](Dismissal).
 const FITS_ONE_THREAD: f64 = 0.7;
 const CALM_FOR: Duration = Duration::from_secs(1);
 /// Peers are heard only through the data thread. If a decider went on while that stalls, it would blame them for their silence.
@@ -200,6 +201,7 @@ struct Demand {
     is_high: bool,
     /// With the CPU time of the data thread and the deciders' threads until then.
     window: (Moment, Duration),
+    dismissal: Dismissal,
 }
 
 impl Demand {
@@ -208,8 +210,12 @@ impl Demand {
         if now - began >= if self.is_high { CALM_FOR } else { WINDOW } {
             self.window = (now, cpu());
             let cores = (self.window.1 - before).div_duration_f64(now - began);
-            self.is_high =
-                if self.is_high { cores >= FITS_ONE_THREAD } else { has_given_sockets && cores >= BUSY };
+            if self.is_high {
+                self.is_high = !self.dismissal.review(now, cores, FITS_ONE_THREAD);
+            } else if has_given_sockets && cores >= BUSY {
+                self.is_high = true;
+                self.dismissal.note_need(now);
+            }
         }
         self.is_high
     }
@@ -246,7 +252,9 @@ mod tests {
         assert!(!after(20, false, 1.0), "the sockets go first");
         assert!(!after(20, true, 0.7));
         assert!(after(1, true, 0.9));
-        assert!(after(20, true, 0.75), "a load near the limit does not flap");
+        assert!(!after(10, true, 1.0), "they come home on trial");
+        assert!(after(1, true, 0.9));
+        assert!((0..100).all(|_| after(1, true, 1.0)), "a load near the limit does not flap");
         assert!(after(5, true, 0.0), "nor does a short pause bring them home");
         assert!(!after(20, true, 0.3));
     }

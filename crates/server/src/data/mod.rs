@@ -10,6 +10,7 @@ mod clients;
 mod connection;
 mod deciders;
 mod disk;
+mod dismissal;
 mod io_threads;
 mod links;
 mod object_store;

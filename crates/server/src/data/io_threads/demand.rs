@@ -5,6 +5,8 @@ use std::time::Duration;
 
 use shoal_base::Moment;
 
+use crate::data::dismissal::Dismissal;
+
 const WINDOW: Duration = Duration::from_millis(50);
 /// The data thread gives its sockets away when it uses this share of a core.
 const BUSY: f64 = 0.9;
@@ -14,7 +16,7 @@ const CROWD: usize = 64;
 const BUSY_THREAD: f64 = 0.6;
 /// One goes once the others could have done all its work within this share of their time.
 const CALM: f64 = 0.4;
-/// All go once they and the data thread together take less than this. Without the hand-overs it needs less still.
+/// All go once they and the data thread together take less than this, and sooner [on trial](Dismissal).
 const FITS_ONE_THREAD: f64 = 0.8;
 /// Both go by the mean over this time for each thread, since every load has busy moments.
 const CALM_FOR: Duration = Duration::from_millis(200);
@@ -52,6 +54,7 @@ pub struct Demand {
     fewest_waiting: usize,
     /// From when the last thread came, or it was last asked whether one can go.
     long_window: Reading,
+    dismissal: Dismissal,
 }
 
 impl Demand {
@@ -62,6 +65,7 @@ impl Demand {
     pub fn review(&mut self, now: Moment, waiting_clients: usize, cpu: impl FnOnce() -> Cpu) {
         if waiting_clients > CROWD {
             self.threads = self.threads.max(1).min(self.most);
+            self.dismissal.note_need(now);
         }
         self.fewest_waiting = self.fewest_waiting.min(waiting_clients);
         if self.most == 0 || now - self.window.at < WINDOW {
@@ -77,11 +81,12 @@ impl Demand {
             threads => io >= BUSY_THREAD * threads as f64,
         };
         if is_short || is_crowded {
+            self.dismissal.note_need(now);
             (self.threads, self.long_window) = (self.most.min(self.threads + usize::from(is_short)), reading);
         } else if now - self.long_window.at >= CALM_FOR * self.threads as u32 {
             let (data, io) = reading.since(mem::replace(&mut self.long_window, reading));
             self.threads = match self.threads {
-                _ if data + io < FITS_ONE_THREAD => 0,
+                1.. if self.dismissal.review(now, data + io, FITS_ONE_THREAD) => 0,
                 threads @ 3.. if io < CALM * (threads - 1) as f64 => threads - 1,
                 threads => threads,
             };
@@ -117,7 +122,7 @@ mod tests {
         let mut broker = Broker(Demand::up_to(7), Moment::START, Cpu::default());
         assert_eq!(broker.after(100, 0.4, 0.3), 0);
         assert_eq!(broker.after(1, 0.65, 0.3), 1);
-        assert_eq!(broker.after(100, 0.55, 0.3), 1, "a load near the limit does not flap");
+        assert_eq!(broker.after(100, 0.58, 0.35), 1, "a load at the limit does not flap");
         assert_eq!(broker.after(6, 2.5, 0.7), 5);
         assert_eq!(broker.after(6, 20.0, 1.0), 7);
         assert_eq!(broker.after(10, 0.0, 0.0), 7, "a pause takes none away");
@@ -131,6 +136,17 @@ mod tests {
         for _ in 0..5 {
             broker.after(4, 0.2, 0.45);
             broker.after(1, 0.35, 0.5);
+        }
+        assert_eq!(broker.0.threads, 0);
+    }
+
+    #[test]
+    fn a_thread_that_is_kept_busy_only_by_its_hand_overs_goes() {
+        let mut broker = Broker(Demand::up_to(7), Moment::START, Cpu::default());
+        assert_eq!(broker.after(1, 0.5, 0.5), 1);
+        for _ in 0..100 {
+            let dearer = if broker.0.threads > 0 { 1.4 } else { 1.0 };
+            broker.after(1, 0.3 * dearer, 0.4 * dearer);
         }
         assert_eq!(broker.0.threads, 0);
     }
