@@ -79,6 +79,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [event-loops](event-loops.md): two plain loops, and no async runtime.
 - [gathering](gathering.md): why a busy broker sleeps between turns.
 - [gathering-on-demand](gathering-on-demand.md): it sleeps only while something is short, and why nine busy brokers gain little from that.
+- [resting-between-syncs](resting-between-syncs.md): a thread that waits for its own syncs never looked busy, and what a beat buys.
 - [end-to-end-latency](end-to-end-latency.md): an empty answer just before a commit cost the next fetch a round trip.
 - [spread-tickles](spread-tickles.md): what sets the p99 and the longest wait of a rack's loss, and a back-off that two resets at once cause.
 - [rack-loss-tail](rack-loss-tail.md): what each slow write of a rack's loss waits for, a nudge for Java's producers, a stalled controller, a crawling disk, and the target at 1/64.
@@ -208,6 +209,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [heavy-modes](heavy-modes.md): reaching the modes of a heavy load with a light one, and what coverage found.
 - [splitting-replication](splitting-replication.md): the floors of that crate, and how the split was shown to change nothing.
 - [deciders](deciders.md): several threads decide for a busy broker, and its front borrows one when it must ask at once.
+- [dismissing-helpers](dismissing-helpers.md): threads that a burst had brought kept themselves busy, and now go on trial.
 - [headline-of-0.5.0](headline-of-0.5.0.md): the main job against 0.4.0, why a broker has two deciders, and what a write still waits for.
 - [data-plane-cut](data-plane-cut.md): one turn, owned messages between connections and partitions, and what still stands in the way of several deciders.
 - [lanes](lanes.md): several deciders share one link to each peer, and what a broker still does only once.

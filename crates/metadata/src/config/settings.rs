@@ -412,7 +412,7 @@ impl Settings {
             name: "gather.max.us",
             kind: Long,
             default: "1500",
-            doc: "The longest that a broker with many producers lets work gather while it is short of CPU, to share syncs and packets.",
+            doc: "The longest that a broker with many producers lets work gather while it is busy, to share syncs and packets.",
             set: |settings, value| {
                 between(value, 0, 20_000).map(|us| settings.longest_gathering = Duration::from_micros(us))
             },

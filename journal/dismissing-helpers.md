@@ -1,0 +1,28 @@
+# Helpers go on trial
+
+## The problem
+
+The guard had `many-logs` at 1.7 times 0.4.0's CPU, and we had put that down to 0.4.0's fuller batches. A profile by thread showed another cause. A burst, such as a checkpoint, brings I/O threads and then sends the deciders away.
+They went once all threads together took under 0.8 and 0.7 of a core, since "without the hand-overs it needs less still". It needs **a third less,** so a load that fits one thread with room to spare kept its helpers for ever.
+
+## What we built
+
+What one thread would need cannot be read off the helpers, so they go on trial, under 1.2 cores (`server/src/data/dismissal.rs`). If they are needed again within half a second, the next trial waits for a load that is 15% lighter,
+or for 15 s, which doubles up to ten minutes. They come as quickly as before.
+
+| Option | Verdict |
+|---|---|
+| A higher fixed threshold | Not built. The overhead is 4% for a heavy load and 50% for this one, so the heavy one would lose its helpers several times a second. |
+| Hiring later | Not built. A broker that has stood still needs help at once. |
+
+## What it gains
+
+Three brokers on five shared cores, with 12,000 logs and 4,000 records of 1.5 KB a second each, in turn. [The method](resting-between-syncs.md#how-it-was-measured) is the same.
+
+| | CPU a record, µs | Of it, deciders' and the WAL's threads | Context switches | Median, ms | p99 |
+|---|--:|--:|--:|--:|--:|
+| 0.4.0 | 239, 226, 233 | 3, 1, 1 | 1.6, 2.1, 2.1 | 17, 15, 15 | 30, 33, 26 |
+| Before | 314, 272, 270 | 135, 129, 118 | 2.6, 2.9, 2.4 | 22, 15, 20 | 86, 37, 77 |
+| On trial | 190, 209, 213 | 8, 6, 10 | 0.9, 0.9, 0.9 | 13, 14, 16 | 224, 74, 95 |
+
+The third figures are from other minutes. A load that needs between 0.9 and 1.2 cores pays for each failed trial with about a tenth of a second on a full thread.
