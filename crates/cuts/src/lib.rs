@@ -32,7 +32,7 @@ pub use cutting::{Answer, Awaited, Compaction, End, Step, Survey, Upstream};
 pub use entry::{Entry, settle};
 pub use forced::{Candidate, Forced, ForcedStep, Objection, Verdict, judge};
 pub use planned::{Planned, PlannedStep};
-pub use planning::is_to_be_copied;
+pub use planning::{Promoted, is_to_be_copied};
 pub use rivals::Rivals;
 pub use writer::{Copy, Piece, Route, Tails, Writer};
 pub use youth::{Sighting, Sightings};

@@ -52,7 +52,7 @@ pub trait Disk: Send + Sync {
 
     /// Begins with what was last left in the machine's memory for this folder, unless that has been lost.
     fn sync_watermark(&self) -> Vec<u8>;
-    /// Whether the sync watermark that this process has found was left for another folder at the same path, such as a clone's original.
+    /// Whether the sync watermark that this process has found may have been left for another folder at the same path, such as a clone's original.
     fn has_replaced_a_folder(&self) -> bool {
         false
     }

@@ -25,12 +25,13 @@ pub struct SyncWatermark {
     was_another_folders: bool,
 }
 
-/// A folder's inode and time of birth, and the number that the kernel has given its device when that was attached.
-/// None changes with a restart, or when a container mounts the folder anew. Each is 0 if the machine does not tell it.
-type Identity = [[u8; 8]; 3];
+/// A folder's inode and time of birth, which a clone keeps, and then what it does not keep: the number that the kernel has given
+/// the device when that was attached. Btrfs and ZFS show no such device, so there the mount and the subvolume stand in for it.
+type Identity = [[u8; 8]; 4];
 
-fn identity_of(folder: &Path) -> Identity {
-    let Ok(found) = fs::metadata(folder) else { return Identity::default() };
+/// `None` if the machine does not tell enough.
+fn identity_of(folder: &Path) -> Option<Identity> {
+    let found = fs::metadata(folder).ok()?;
     let born = found.created().ok().and_then(|it| it.duration_since(UNIX_EPOCH).ok()).unwrap_or_default();
     let device = format!(
         "/sys/dev/block/{}:{}",
@@ -39,8 +40,26 @@ fn identity_of(folder: &Path) -> Identity {
     );
     // A partition has the number of its disk.
     let read = |file| fs::read_to_string(format!("{device}/{file}")).ok()?.trim().parse().ok();
-    [found.ino(), born.as_nanos() as u64, read("diskseq").or_else(|| read("../diskseq")).unwrap_or(0)]
-        .map(u64::to_be_bytes)
+    // A container has a new mount with each restart, so the device comes first.
+    let (attachment, subvolume) = match read("diskseq").or_else(|| read("../diskseq")) {
+        Some(number) => (number, 0),
+        None => (mount_of(folder)?, found.dev()),
+    };
+    Some([found.ino(), born.as_nanos() as u64, attachment, subvolume].map(u64::to_be_bytes))
+}
+
+/// A number that no other mount gets before the next reboot. Linux tells it from 6.8 on.
+#[cfg(target_os = "linux")]
+fn mount_of(folder: &Path) -> Option<u64> {
+    use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
+    const UNIQUE_MOUNT_ID: u32 = 0x4000;
+    let found = statx(CWD, folder, AtFlags::empty(), StatxFlags::from_bits_retain(UNIQUE_MOUNT_ID)).ok()?;
+    (found.stx_mask & UNIQUE_MOUNT_ID != 0).then_some(found.stx_mnt_id)
+}
+
+#[cfg(not(target_os = "linux"))]
+fn mount_of(_: &Path) -> Option<u64> {
+    None
 }
 
 /// Where the sync watermark of the folder with this absolute path is. If two folders share it, only one has it at a time.
@@ -76,14 +95,15 @@ impl SyncWatermark {
             // With its room taken now, no later write can lack any.
             file.write_all_at(&[0; LARGEST], 0)?;
         }
-        // Release 0.5.0 left no identity.
+        // Release 0.5.0 left no identity, and so no proof.
         let (identity, mut left) = (identity_of(folder), Identity::default());
         let was_another_folders =
-            file.read_exact_at(left.as_flattened_mut(), LARGEST as u64).is_ok() && left != identity;
+            file.read_exact_at(left.as_flattened_mut(), LARGEST as u64).is_err() || Some(left) != identity;
+        let identity = identity.unwrap_or_default();
         Ok(Self { path, file, identity, is_identified: false.into(), was_another_folders })
     }
 
-    /// Whether what was there at the opening had been left for another folder of this path.
+    /// Whether what was there at the opening may have been left for another folder of this path.
     pub fn was_another_folders(&self) -> bool {
         self.was_another_folders
     }
@@ -138,7 +158,15 @@ mod tests {
             sync_watermark.was_another_folders()
         };
         fs::create_dir(&folder).unwrap();
-        assert_eq!([restart(), restart()], [false, false]);
+        assert_eq!([restart(), restart()], [true, false]);
+        // `journal/bugs/clone-of-the-last-release-deletes-production-objects.md`
+        File::options()
+            .write(true)
+            .open(sync_watermark_path(&folder))
+            .unwrap()
+            .set_len(LARGEST as u64)
+            .unwrap();
+        assert_eq!([restart(), restart()], [true, false]);
         fs::rename(&folder, parent.path().join("original")).unwrap();
         fs::create_dir(&folder).unwrap();
         assert_eq!([restart(), restart()], [true, false]);

@@ -192,7 +192,7 @@ impl fmt::Display for Acl {
     }
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Quota {
     /// Each kind, with a name or with none for the default.
     pub entity: BTreeMap<String, Option<String>>,

@@ -66,7 +66,7 @@ pub(crate) enum Work {
         ownership_records: OldOwnershipRecords,
     },
     End(TimelineId),
-    /// Looks for the objects of the first of these offsets.
+    /// Reads the objects of the first of these offsets.
     Verify(History, Range<Offset>),
     /// Looks for an object that begins at this offset and waits to be set aside, or for its receipt.
     FindUnsaved(Offset),
@@ -123,7 +123,7 @@ pub(crate) enum Outcome {
     /// Of this broker's ownership records. `None` if the store may be another cluster's.
     Authors(Option<BTreeSet<BrokerId>>),
     Opened(Register),
-    /// The objects up to this offset are there. They may have added to the history.
+    /// The objects up to this offset are sound. They may have added to the history.
     Verified(Offset, Option<History>),
     Absent(BadObject),
     /// Nothing was put, and the upload waits for the metadata. Uploads may be announced up to this offset.
@@ -415,7 +415,7 @@ impl Place<'_> {
         Ok(Outcome::Listing(page))
     }
 
-    fn first_flaw(&self, name: &Name, mut offsets: Range<Offset>) -> Result<Option<BadObject>, Failure> {
+    pub fn first_flaw(&self, name: &Name, mut offsets: Range<Offset>) -> Result<Option<BadObject>, Failure> {
         let Some(object) = self.read(name, 0..name.bytes + u64::from(name.index_bytes))? else {
             return Ok(Some(BadObject { offsets, is_missing: true }));
         };

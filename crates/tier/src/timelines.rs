@@ -1,7 +1,7 @@
 //! The store's side of the cluster's [timelines](shoal_metadata::Ownership): opening the current one, and carrying out a claim.
 //!
 //! - **Opening** puts the timeline into `CLUSTER/timelines`, and lists that folder. So any timeline that appears later is a clone's.
-//! - **A claim** opens the timeline again. If the store has moved, it then looks for every recorded object. At last it puts
+//! - **A claim** opens the timeline again. If the store has moved, it then reads every recorded object. At last it puts
 //!   `ID.ended` for each other timeline on record, which stops a cluster that still has that one.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -25,6 +25,9 @@ use crate::sharing::OldOwnershipRecords;
 pub const MOST_JOBS: usize = 16;
 /// A claim fails once its jobs have done nothing else for so long.
 const CLAIM_TIMEOUT: Duration = Duration::from_secs(30);
+/// A job of a claim begins no further object once it has read so much.
+const BYTES_A_JOB: u64 = 16 << 20;
+const OBJECTS_A_JOB: usize = 16;
 const BEGAN_TEXT: &str = "A Shoal cluster has begun this timeline. Do not delete this object.\n";
 const ENDED_TEXT: &str = "A Shoal cluster has claimed this store, and has ended this timeline.\n";
 const PROBE_TEXT: &str = "This folder shows that the store lists its keys in order.\n";
@@ -303,20 +306,30 @@ impl Place<'_> {
         self.store.put(&self.access.key_of_end(timeline), ENDED_TEXT.into())
     }
 
-    /// Looks whether one page of names has an object of the right size for each offset.
+    /// Reads some objects as a reader would. A copy can have the right name and size, and be garbled all the same.
     pub fn verify(&self, history: &History, offsets: Range<Offset>) -> Result<Outcome, Failure> {
         let page = self.list(history, offsets.start, PAGE.get())?;
-        let mut next = offsets.start;
-        while next < offsets.end.min(page.reach()) {
-            let (until, is_missing) = match page.holder_of(next) {
-                Some(holder) if holder.has_its_size => {
-                    next = holder.until;
-                    continue;
-                }
-                Some(holder) => (holder.until, false),
-                None => (page.next_held(next), true),
+        let (mut next, mut bytes) = (offsets.start, 0);
+        for _ in 0..OBJECTS_A_JOB {
+            if next >= offsets.end.min(page.reach()) || bytes >= BYTES_A_JOB {
+                break;
+            }
+            let bad_until =
+                |until: Offset, is_missing| BadObject { offsets: next..until.min(offsets.end), is_missing };
+            let bad = match page.source_of(next) {
+                None => bad_until(page.next_held(next), true),
+                Some(it) if !it.has_its_size => bad_until(it.until, false),
+                Some(it) => match self.first_flaw(&it.name, next..it.until.min(offsets.end))? {
+                    // The next job may find a sound twin.
+                    Some(bad) if !bad.is_missing && self.begin_to_suspect(&it.name) => break,
+                    Some(bad) => bad,
+                    None => {
+                        (next, bytes) = (it.until, bytes + it.name.bytes);
+                        continue;
+                    }
+                },
             };
-            return Ok(Outcome::Absent(BadObject { offsets: next..until.min(offsets.end), is_missing }));
+            return Ok(Outcome::Absent(bad));
         }
         Ok(Outcome::Verified(next, page.traced))
     }

@@ -10,7 +10,7 @@ from support.standbys import site, stored_commit
 from support.stock_clients import servers
 
 
-@case(fails="no backup has the commit")
+@case
 def backup_prunes_the_commits_that_its_cluster_has_lost(cluster):
     """A survivor that has missed a group's first commit takes over, and the regular backup runs. In the control it has missed nothing."""
     cluster.grow(3), cluster.create("t"), cluster.create("u"), put_lines(cluster, "t", range(100))

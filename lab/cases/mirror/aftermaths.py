@@ -32,7 +32,7 @@ def user_that_is_deleted_amid_a_drill_stays_at_the_standby(cluster):
     return readers and f"{readers} still logs in with the old password and reads, and `verify` exits with {verified}"
 
 
-@case(fails="no cut comes")
+@case
 def deleted_promoted_topic_stops_an_older_mirror(cluster):
     """The last release's mirror feeds an upgraded standby, where one topic is promoted and deleted. The control's mirror is upgraded too."""
     source, standby = two_sites(cluster, "billing", "orders")

@@ -11,7 +11,7 @@ from support.standbys import mirror
 from support.stock_clients import servers
 
 
-@case(fails="of 30010 records")
+@case(ci=True)
 def new_super_user_takes_old_topics_for_new(cluster):
     """The mirror's user becomes a super user, and the site is lost amid the first copy of an old topic. The control grants by an ACL."""
     source, standby = sites_with_logins(cluster, "orders", "billing")

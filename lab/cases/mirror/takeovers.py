@@ -9,7 +9,7 @@ from support.sites import await_cut, two_sites
 from support.standbys import force, mirror, site, take_over
 
 
-@case(fails="the deleted topic is back")
+@case
 def deleted_topic_comes_back_after_a_takeover(cluster):
     """All is promoted by force, and one topic is deleted. The source returns with its mirror, and gets a new topic. In the control it gets none."""
     source, standby = two_sites(cluster, "billing", "orders")
@@ -24,7 +24,7 @@ def deleted_topic_comes_back_after_a_takeover(cluster):
     return back and f"the deleted topic is back with {len(back)} old records"
 
 
-@case(fails="the second run ends with")
+@case
 def repeated_promotion_objects_to_an_old_deletion(cluster):
     """One topic was promoted early, and another's copy was made anew long before the takeover, which is run twice. The control keeps that copy."""
     source, standby = two_sites(cluster, "billing", "orders", "early")
@@ -38,7 +38,7 @@ def repeated_promotion_objects_to_an_old_deletion(cluster):
     return (done := force(standby)).returncode and f"the second run ends with {done.returncode}: {said(done)}"
 
 
-@case(fails="of 110 records")
+@case
 def standbys_backup_vouches_for_a_reopened_topic(cluster):
     """A move of t is called off, the source takes more records, and the standby is backed up. The control also deletes the promoted copy."""
     source, standby = two_sites(cluster, "t", "u")

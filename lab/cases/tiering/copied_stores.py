@@ -8,7 +8,7 @@ from support.rig import FAULT, case
 from support.tiering import await_cold, files_of_partition, fill_tiered, with_store
 
 
-@case(fails="no longer needs the old store, and then only")
+@case
 def claim_accepts_a_garbled_copy(cluster):
     """T8, N4. The store is moved as the guide says. One object of the copy has its size, but its second half was never written."""
     old, new = with_store(cluster, 3), cluster.folder / "copy"

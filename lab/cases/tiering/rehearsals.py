@@ -41,7 +41,7 @@ def rehearse(cluster, program, reboots=False):
     )
 
 
-@case(fails="nobody claimed the store")
+@case
 def clone_of_the_last_release_deletes_production_objects(cluster):
     """Production runs the last release, and the new one is tried on clones at the same paths. In the control both run the new one."""
     new = cluster.shoal
@@ -50,7 +50,7 @@ def clone_of_the_last_release_deletes_production_objects(cluster):
     return rehearse(cluster, new)
 
 
-@case(fails="nobody claimed the store", needs="MKFS_BTRFS")
+@case(needs="MKFS_BTRFS")
 def clone_on_btrfs_deletes_production_objects(cluster):
     """The volumes have Btrfs, which the program in MKFS_BTRFS makes. The control reboots before the rehearsal."""
     for broker in 1, 2, 3:

@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use rand::rngs::SmallRng;
 use shoal_base::{Offset, TopicId, Version, mark};
 use shoal_metadata::{
-    Closure, Copies, CopyRecord, CopyState, Copying, Cut, CutHead, CutPart, Fact, Move, Promotion, Purpose,
-    RefusalKind, Step, Tenure, Term, Topic,
+    Closure, Copies, CopyRecord, CopyState, Copying, Cut, CutHead, CutPart, Fact, Mirror, Move, Promotion,
+    Purpose, RefusalKind, Step, Tenure, Term, Topic,
 };
 use uuid::Uuid;
 
@@ -69,7 +69,10 @@ pub fn change(draft: &mut Draft, layout: &mut Option<Layout>, rng: &mut SmallRng
                 return refuse(RefusalKind::InvalidRequest, "Only a forced promotion seals its topics.");
             }
             topics.iter().try_for_each(|&topic| held(draft.image(), term, topic).map(drop))?;
-            topics.into_iter().for_each(|topic| edit(draft, topic, |state| state.is_sealed = true));
+            topics.iter().for_each(|&topic| edit(draft, topic, |state| state.is_sealed = true));
+            let sealed = topics.iter().filter_map(|&it| draft.image().topic_with_uuid(it)?.mirror.as_ref());
+            let clusters = BTreeSet::from_iter(sealed.map(|it| Mirror::cluster_in(&it.source).to_owned()));
+            clusters.iter().for_each(|cluster| remember_takeover(draft, cluster));
         }
         Step::ConfirmRestart { topic, ends } => {
             let (copy, state) = held(draft.image(), term, topic)?;
@@ -141,8 +144,10 @@ pub fn void_last_cut_of(draft: &mut Draft, deleted: &Topic) {
             || it.id < cut.id && copies.scopes.get(&it.id.term).is_some_and(|scope| scope.has(&deleted.name))
     };
     let image = draft.image().clone();
-    let source_of = |topic: &Topic| Some(topic.mirror.as_ref()?.source.split('/').next()?.to_owned());
-    let is_sibling = |id| image.topic_with_uuid(id).and_then(source_of) == source_of(deleted);
+    let source_of = |topic: &Topic| Some(Mirror::cluster_in(&topic.mirror.as_ref()?.source).to_owned());
+    // A promoted topic has had its verdict, unless the deletion has cut that promotion short.
+    let is_open = |it: &&Topic| it.is_mirrored() || state.is_some_and(|it| it.is_sealed);
+    let is_sibling = |id| image.topic_with_uuid(id).filter(is_open).and_then(source_of) == source_of(deleted);
     let voided = copies.states().filter(|(id, it)| {
         it.lost.is_none() && copies.cut_of(it).is_some_and(has_named_it) && is_sibling(*id)
     });
@@ -175,14 +180,35 @@ pub fn void_cuts_after_override(draft: &mut Draft, overridden: TopicId) {
 /// A mirror copies whatever lacks a copy, so the deletion of a promoted topic must be remembered without it.
 pub fn remember_deletion(draft: &mut Draft, deleted: &Topic) {
     let Some(mirror) = deleted.mirror.as_ref().filter(|it| it.is_promoted) else { return };
-    let copies = &draft.image().copies;
-    let state = copies.state(deleted.uuid).cloned().unwrap_or_default();
+    let state = draft.image().copies.state(deleted.uuid).cloned().unwrap_or_default();
+    // The promotion may be from before cluster version 13.
+    if state.is_sealed && !draft.image().copies.moves.contains_key(&mirror.source) {
+        remember_takeover(draft, Mirror::cluster_in(&mirror.source));
+    }
     let deletion =
         if state.is_sealed || !state.reused.is_empty() { Move::DeletedAfterForce } else { Move::Deleted };
     // A restored topic's names its backup too.
     let source = mirror.source.split('@').next().unwrap_or_default();
-    if draft.image().version >= Version::V13 && !copies.moves.contains_key(source) {
+    if draft.image().version >= Version::V13 && !draft.image().copies.moves.contains_key(source) {
         push(draft, CopyRecord::Move(source.into(), Some(deletion)));
+    }
+}
+
+/// A forced promotion that leaves no topic of that cluster mirrored is no drill, and does not become one if a mirror adds a topic later.
+fn remember_takeover(draft: &mut Draft, cluster: &str) {
+    let image = draft.image().clone();
+    let is_sealed = |it: &Topic| image.copies.state(it.uuid).is_some_and(|it| it.is_sealed);
+    let copies = image.listed_topics().filter_map(|it| Some((it, &it.mirror.as_ref()?.source)));
+    let copies = Vec::from_iter(copies.filter(|(_, source)| Mirror::cluster_in(source) == cluster));
+    if image.version < Version::V13 || copies.iter().any(|(it, _)| it.is_mirrored() && !is_sealed(it)) {
+        return;
+    }
+    for (copy, source) in copies.into_iter().filter(|(it, _)| is_sealed(it)) {
+        // What is known of a mirrored topic's move is about an earlier copy.
+        let known = image.copies.moves.get(source);
+        if known.is_none_or(|&it| copy.is_mirrored() && it != Move::TakenOver) {
+            push(draft, CopyRecord::Move(source.clone(), Some(Move::TakenOver)));
+        }
     }
 }
 
@@ -227,7 +253,7 @@ fn promote(draft: &mut Draft, term: Term, tenure: Tenure, promotion: Promotion) 
     }
     mirrors::promote(draft, copy.id, source_epoch)?;
     let source = &copy.mirror.as_ref().expect("it is held").source;
-    if image.copies.moves.contains_key(source) {
+    if image.copies.moves.get(source).is_some_and(|&it| it != Move::TakenOver) {
         push(draft, CopyRecord::Move(source.clone(), None));
     }
     let promoted_unix_ms = Some(draft.unix_ms());

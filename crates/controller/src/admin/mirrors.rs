@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use rand::rngs::SmallRng;
 use shoal_base::{LeaderEpoch, TopicId, mark};
 use shoal_metadata::{
-    Admin, CopyNote, Image, Mirror, MirrorChange, Move, NewPartitions, Partition, Record, RefusalKind, Term,
-    Topic,
+    Admin, CopyNote, CopyRecord, Image, Mirror, MirrorChange, Move, NewPartitions, Partition, Record,
+    RefusalKind, Term, Topic,
 };
 use uuid::Uuid;
 
@@ -34,18 +34,22 @@ pub fn change(
             if source.len() > LONGEST_SOURCE {
                 return refuse(RefusalKind::InvalidRequest, "The name of the source is too long.");
             }
-            if draft.image().copies.moves.get(&source) == Some(&Move::Deleted) {
-                return refuse(
-                    RefusalKind::InvalidRequest,
-                    "It has been promoted and deleted, and stays so.",
-                );
-            }
+            let earlier = draft.image().copies.moves.get(&source).copied();
+            // Only a mirror of 0.5.0 asks for such a topic, and it takes no cut while that is refused.
+            let is_promoted = earlier == Some(Move::Deleted);
             let first_epoch = epoch_above(draft, source_epoch)?;
             let partitions = NewPartitions::Placed { count: Some(partitions), copies };
-            let mirror = Some(Mirror { source, first_epoch, is_promoted: false });
+            let mirror = Some(Mirror { source: source.clone(), first_epoch, is_promoted });
             topics::create(draft, layout, rng, NewTopic { name: name.clone(), partitions, config, mirror })?;
             let made = draft.image().topic_named(&name).expect("it was just made").uuid;
-            terms::edit(draft, made, |state| state.term = term);
+            terms::edit(draft, made, |state| state.term = term.filter(|_| !is_promoted));
+            if is_promoted {
+                draft.note(format!(
+                    "topic {name} is back without its records, since its mirror is of an earlier release"
+                ));
+            } else if earlier == Some(Move::TakenOver) {
+                terms::push(draft, CopyRecord::Move(source, Some(Move::DeletedAfterForce)));
+            }
         }
         MirrorChange::Follow { topic, source_epoch, partitions } => {
             let (id, existing, mirror) = find(draft.image(), topic)?;

@@ -13,9 +13,13 @@ use crate::world::{P, World};
 type Outcome = Result<(), RefusalKind>;
 
 fn creation(name: &str) -> Admin {
+    creation_from(name, "far")
+}
+
+fn creation_from(name: &str, source: &str) -> Admin {
     Admin::Mirror(Box::new(MirrorChange::Create {
         name: name.into(),
-        source: "far".into(),
+        source: source.into(),
         source_epoch: LeaderEpoch(0),
         partitions: 1,
         copies: None,
@@ -101,6 +105,15 @@ impl World {
         let floor = Floor { offset: 1, epoch: LeaderEpoch(0) };
         let deletion = Admin::DeleteRecords { partition, floor, earlier: Vec::new() };
         self.admin(Admin::Warranted(Warrant { term, cut }, Box::new(deletion)))
+    }
+
+    fn force(&mut self, names: &[&str]) {
+        let term = self.take(Purpose::ForcedPromotion, names).unwrap();
+        self.step(term, Step::Seal(self.uuids(names))).unwrap();
+        for name in names {
+            self.step(term, Step::ConfirmRestart { topic: self.topic(name).uuid, ends: vec![7] }).unwrap();
+            self.promote(term, name).unwrap();
+        }
     }
 
     fn promote(&mut self, term: Term, name: &str) -> Outcome {
@@ -348,12 +361,52 @@ fn a_promoted_topic_that_is_deleted_is_copied_again_only_once_its_move_is_called
     world.promote(term, "a").unwrap();
     world.admin(Admin::DeleteTopic(world.topic("a").id)).unwrap();
     assert_eq!(through_a_snapshot(&world.image).copies.moves["far"], Move::Deleted);
-    assert_eq!(world.admin(stamped(term, 1, creation("again"))), Err(InvalidRequest));
+    // `journal/bugs/deleted-promoted-topic-stops-an-older-mirror.md`
+    world.admin(stamped(term, 1, creation("again"))).unwrap();
+    assert!(!world.topic("again").is_mirrored());
+    assert!(world.image.held_in(term, world.topic("again")).is_err(), "no mirror can write to it");
+    world.admin(Admin::DeleteTopic(world.topic("again").id)).unwrap();
+    assert_eq!(world.image.copies.moves["far"], Move::Deleted);
 
     world.copying(call_off()).unwrap();
     world.admin(stamped(term, 1, creation("again"))).unwrap();
     world.promote(term, "again").unwrap();
     assert!(world.image.copies.moves.is_empty());
+}
+
+/// `journal/bugs/deleted-topic-comes-back-after-a-takeover.md`
+#[test]
+fn a_takeover_does_not_become_a_drill_when_a_mirror_adds_a_topic() {
+    let mut world = World::new(3, 3);
+    world.admin(Admin::RaiseVersion(Version::V13)).unwrap();
+    let copy = |world: &mut World, name: &str| {
+        let term = world.take(Purpose::Mirror, &[]).unwrap();
+        world.admin(stamped(term, 1, creation_from(name, &format!("far/{name}")))).unwrap();
+    };
+    let delete = |world: &mut World, name: &str| {
+        world.admin(Admin::DeleteTopic(world.topic(name).id)).unwrap();
+        world.image.copies.moves[&format!("far/{name}")]
+    };
+    ["a", "b"].into_iter().for_each(|name| copy(&mut world, name));
+    world.force(&["a"]);
+    assert_eq!(delete(&mut world, "a"), Move::DeletedAfterForce);
+    copy(&mut world, "a");
+    world.force(&["a", "b"]);
+    copy(&mut world, "c");
+    assert_eq!([delete(&mut world, "a"), delete(&mut world, "b")], [Move::TakenOver; 2]);
+    copy(&mut world, "a");
+    world.force(&["a"]);
+    assert_eq!(delete(&mut world, "a"), Move::DeletedAfterForce);
+}
+
+/// `journal/bugs/repeated-promotion-objects-to-an-old-deletion.md`
+#[test]
+fn a_deleted_copy_does_not_void_the_cut_of_a_finished_promotion() {
+    let (mut world, term) = standby();
+    world.done_cut(term, 1, &["a", "b"]);
+    world.force(&["a"]);
+    world.admin(Admin::DeleteTopic(world.topic("b").id)).unwrap();
+    assert_eq!(world.copy("a").lost, None);
 }
 
 /// Before cluster version 12 no copy has a state that could be recorded.

@@ -54,6 +54,11 @@ impl Mirror {
     pub const COPIED_COMMIT: i32 = 0;
     /// In one request, all of which a data thread appends in one go.
     pub const MOST_BATCHES: usize = 4096;
+
+    /// The id of the cluster in a [`source`](Self::source).
+    pub fn cluster_in(source: &str) -> &str {
+        source.split('/').next().unwrap_or_default()
+    }
 }
 
 /// Each `source_epoch` is the highest that the source's partitions are known to have had.

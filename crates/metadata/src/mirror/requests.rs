@@ -47,6 +47,8 @@ pub enum Move {
     DeletedAfterForce,
     /// The source's topic is in use again. The promoted one is no copy of it, and a mirror makes a new one once that is deleted.
     CalledOff,
+    /// It was promoted by force, and no other topic of its source was left mirrored. It may still exist.
+    TakenOver,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -46,6 +46,9 @@ pub struct Manifest {
     pub may_be_torn: bool,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub flaws: Vec<String>,
+    /// Its cluster had an open loss alarm, so earlier backups may have the last copy of something.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_alarm: bool,
     /// Why a mirrored transaction may be there in part. Only release 0.4.0 has written this.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub doubt: Option<String>,
@@ -162,6 +165,11 @@ struct Seal {
 }
 
 impl Manifest {
+    /// Whether it can take the place of earlier ones.
+    pub fn counts(&self) -> bool {
+        !self.may_be_torn && !self.has_alarm
+    }
+
     /// Why it is not whole, if it is not.
     pub fn warning(&self) -> Option<String> {
         match self.flaws.is_empty() {

@@ -1,6 +1,7 @@
 //! Backups: a mirror into an object store that ends, and a mirror out of it that is then promoted.
 
 mod absent;
+mod alarms;
 mod cut;
 mod inheriting;
 mod making;
@@ -201,6 +202,9 @@ impl Store {
             !group.commits.is_empty()
         });
         manifest.uncopied = source.uncopied_groups_if_told().await;
+        // A recovery raises its alarm in the decision by which it loses anything, so this is read last.
+        let alarm = source.alarm().await.context("no backup was made")?;
+        self.heed_alarm(alarm, &mut manifest, full, &mut report).await.context("no backup was made")?;
         manifest
             .warning()
             .into_iter()

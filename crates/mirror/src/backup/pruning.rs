@@ -52,13 +52,13 @@ impl Store {
         Ok(())
     }
 
-    /// Deletes what is older than so many whole backups, and then the objects that no other needs. Gives how many backups went.
+    /// Deletes what is older than so many backups that [count](Manifest::counts), and then the objects that no other needs. Gives how many backups went.
     pub async fn prune(&self, keep: usize) -> Result<usize> {
         let (mut old, mut whole, mut oldest) = (self.names().await?, 0, None);
         while let Some(name) = old.pop_if(|_| whole < keep) {
             // Another pruning has taken it, and keeps a later one.
             let Some(manifest) = self.read_if_kept(&name).await? else { return Ok(0) };
-            (whole, oldest) = (whole + usize::from(!manifest.may_be_torn), number_of(&name));
+            (whole, oldest) = (whole + usize::from(manifest.counts()), number_of(&name));
         }
         self.delete(&old).await?;
         let deleted = old.len();

@@ -41,7 +41,7 @@ impl Standby {
             source.mirrored().await.with_context(|| format!("topic {} is mirrored", first.name))?;
         let (topics, cuts): (Vec<_>, _) =
             mirrored.unpromoted(selection).map(|it| (it.id, mirrored.of(it).cut)).unzip();
-        let verdict = mirrored.verdict(mirrored.unpromoted(selection));
+        let verdict = mirrored.standing_verdict(selection);
         if verdict.unix_ms.is_none() && !topics.is_empty() {
             bail!(
                 "this cluster is a standby, where {}. Let its mirror catch up, or promote it",

@@ -7,7 +7,7 @@ use anyhow::{Context, Result, bail};
 use serde::Deserialize;
 use shoal_base::Offset;
 use shoal_cuts::{Candidate, Objection, Upstream, Verdict, judge};
-use shoal_metadata::{Alarm, CopiesView, CopyNote, CopyView, Fact, Move, Tenure, Term};
+use shoal_metadata::{Alarm, CopiesView, CopyNote, CopyView, Fact, Mirror, Move, Tenure, Term};
 use shoal_status::{MirroredTopic, Question};
 use uuid::Uuid;
 
@@ -42,8 +42,7 @@ impl Mirrored {
 
     /// See [`Candidate::elder`].
     fn elder_of(&self, copy: &MirroredTopic) -> Option<&CopyView> {
-        let cluster_of =
-            |copy: &MirroredTopic| copy.mirror.source.split('/').next().unwrap_or_default().to_owned();
+        let cluster_of = |copy: &MirroredTopic| Mirror::cluster_in(&copy.mirror.source).to_owned();
         let elders = self.elders.get_or_init(|| {
             let mut done =
                 Vec::from_iter(self.topics.values().filter_map(|it| Some((self.of(it).done?.id, it))));
@@ -88,16 +87,32 @@ impl Mirrored {
         let chosen = self.topics.values().filter(|it| selection.has(&it.name));
         let cut_of = |copy: &MirroredTopic| self.of(copy).done.map(|it| it.id);
         let cuts = BTreeSet::from_iter(self.unpromoted(selection).map(cut_of));
-        let is_of_it =
-            |it: &&MirroredTopic| self.of(it).is_sealed && (cuts.is_empty() || cuts.contains(&cut_of(it)));
+        let chosen_cuts = BTreeSet::from_iter(chosen.clone().filter(|it| self.of(it).is_sealed).map(cut_of));
+        // Its mirror has gone on without it, up to the cut of a later promotion.
+        let is_passed = |it: &MirroredTopic| {
+            let latest = self.elder_of(it).and_then(|elder| elder.done).map(|it| it.id);
+            cut_of(it).is_some() && cut_of(it) < latest && chosen_cuts.contains(&latest)
+        };
+        let is_of_it = |it: &&MirroredTopic| {
+            self.of(it).is_sealed && if cuts.is_empty() { !is_passed(it) } else { cuts.contains(&cut_of(it)) }
+        };
         chosen.partition(|it| !it.mirror.is_promoted || is_of_it(it))
     }
 
     /// What a forced promotion of the chosen topics holds.
     pub fn forced_verdict(&self, selection: &Selection) -> Verdict {
-        let (topics, earlier) = self.promoted_together(selection);
-        let mut verdict = self.verdict(topics);
-        let stale = earlier.into_iter().filter(|it| self.is_called_off(it));
+        self.verdict_of_choice(self.promoted_together(selection).0, selection)
+    }
+
+    /// What a backup or a mirror of the chosen topics may claim of their source.
+    pub fn standing_verdict(&self, selection: &Selection) -> Verdict {
+        self.verdict_of_choice(self.unpromoted(selection).collect(), selection)
+    }
+
+    /// A chosen topic whose move was called off lacks what its source has taken since, whatever the cuts of the `copies` say.
+    fn verdict_of_choice(&self, copies: Vec<&MirroredTopic>, selection: &Selection) -> Verdict {
+        let mut verdict = self.verdict(copies);
+        let stale = self.topics.values().filter(|it| selection.has(&it.name) && self.is_called_off(it));
         verdict.objections.extend(stale.map(|it| Objection::Flaw(called_off(&it.name))));
         verdict
     }
@@ -166,7 +181,7 @@ impl Cluster {
             return Ok(Upstream { alarm, ..Upstream::default() });
         }
         let mirrored = self.mirrored().await.context("the source is a standby")?;
-        let verdict = mirrored.verdict(mirrored.unpromoted(selection));
+        let verdict = mirrored.standing_verdict(selection);
         if !verdict.objections.is_empty() {
             bail!("the source is a standby, where {}", objections(&verdict));
         }
@@ -222,7 +237,7 @@ impl Cluster {
 
 #[cfg(test)]
 mod tests {
-    use shoal_metadata::{CutHead, CutId, Mirror};
+    use shoal_metadata::{CopyState, CutHead, CutId};
 
     use super::*;
 
@@ -247,5 +262,25 @@ mod tests {
         assert_eq!(mirrored.forced_verdict(&all).objections, []);
         mirrored.view.moves.insert("t".into(), Move::CalledOff);
         assert_eq!(mirrored.forced_verdict(&all).objections, [Objection::Flaw(called_off("t"))]);
+        // `journal/bugs/standbys-backup-vouches-for-a-reopened-topic.md`
+        assert_eq!(mirrored.standing_verdict(&all), mirrored.forced_verdict(&all));
+    }
+
+    /// `journal/bugs/repeated-promotion-objects-to-an-old-deletion.md`
+    #[test]
+    fn a_repeated_promotion_speaks_only_for_the_last_of_those_that_it_chooses() {
+        let mut mirrored = Mirrored::default();
+        for (term, name) in [(1, "early"), (2, "late")] {
+            let (id, source) = (Uuid::from_u128(term.into()), format!("far/{name}"));
+            let mirror = Mirror { source, first_epoch: Default::default(), is_promoted: true };
+            let done = Some(CutHead { id: CutId { term: Term(term), number: 1 }, unix_ms: term as i64 });
+            let state = CopyState { is_sealed: true, ..CopyState::default() };
+            mirrored.topics.insert(name.into(), MirroredTopic { name: name.into(), id, mirror });
+            mirrored.view.topics.insert(id, CopyView { done, state, ..CopyView::default() });
+            mirrored.view.scopes.insert(Term(term), Default::default());
+        }
+        assert_eq!(mirrored.forced_verdict(&Selection::default()).unix_ms, Some(2));
+        let early = Selection { included: vec!["early".into()], ..Selection::default() };
+        assert_eq!(mirrored.forced_verdict(&early).unix_ms, Some(1));
     }
 }

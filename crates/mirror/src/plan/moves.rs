@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use shoal_cuts::is_to_be_copied;
+use shoal_cuts::{Promoted, is_to_be_copied};
 use shoal_metadata::{Closure, Move};
 
 use crate::catalog::{Catalog, Selection, Topic};
@@ -26,9 +26,9 @@ impl Moves {
         if source.backup.is_some() {
             return moves;
         }
-        let mut copies =
-            target.topics.values().filter(|it| source.is_origin_of(it) && selection.has(&it.name)).peekable();
-        let has_taken_over = copies.peek().is_some() && copies.all(|it| it.mirror.is_promoted);
+        let copies = target.topics.values().filter(|it| source.is_origin_of(it) && selection.has(&it.name));
+        let (promoted, mirrored): (Vec<_>, Vec<_>) = copies.partition(|it| it.mirror.is_promoted);
+        let others = Promoted::of(promoted.len(), mirrored.len());
         for (name, topic) in &source.topics {
             let (key, closure) = (source.source_of(topic), source.closures.get(&topic.id).copied());
             let (noted, copy) = (target.view.moves.get(&key).copied(), target.topics.get(name));
@@ -52,7 +52,7 @@ impl Moves {
             }
             match copy {
                 Some(_) => moves.called_off.extend((state == Some(Move::CalledOff)).then(|| name.clone())),
-                None if is_to_be_copied(state, has_taken_over) => {}
+                None if is_to_be_copied(state, others) => {}
                 None => _ = moves.deleted.insert(name.clone(), topic.clone()),
             }
         }

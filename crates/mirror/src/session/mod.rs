@@ -46,8 +46,7 @@ pub(crate) struct Session {
     pub target: Arc<Cluster>,
     selection: Selection,
     /// Plans are made one at a time, so a later one has a higher serial and newer configs.
-    planning: Mutex<Mirror>,
-    sightings: RefCell<youth::Sightings>,
+    planning: Mutex<(Mirror, youth::Sightings)>,
     /// The last, and when it was made.
     plan: RefCell<(Rc<Plan>, Instant)>,
     /// The source's topics that have their copies.
@@ -83,10 +82,10 @@ impl Session {
             .await?;
         let (source, selection) = (mirror.source.clone(), mirror.planner.options.selection.clone());
         let mut planning = mirror.writing_to(target.clone());
-        let sightings = RefCell::default();
+        let mut sightings = youth::Sightings::default();
         let planned = async {
             target.note_facts(flaws_of_earlier_releases(plan)).await?;
-            planning.follow_topics(&sightings).await
+            planning.follow_topics(&mut sightings).await
         };
         let plan = match planned.await {
             Ok(plan) => plan,
@@ -110,8 +109,7 @@ impl Session {
             // An earlier mirror may have ended before it had compared them.
             unaudited: BTreeSet::from_iter(plan.compacted()).into(),
             plan: (Rc::default(), Instant::now()).into(),
-            planning: planning.into(),
-            sightings,
+            planning: (planning, sightings).into(),
             purpose,
             source,
             target,
@@ -128,8 +126,8 @@ impl Session {
 
     /// Gives the copies the source's topics, configs and rights.
     pub async fn plan(&self) -> Result<Rc<Plan>> {
-        let mut planning = self.planning.lock().await;
-        let plan = self.adopt(planning.follow_topics(&self.sightings).await?).await;
+        let (planning, sightings) = &mut *self.planning.lock().await;
+        let plan = self.adopt(planning.follow_topics(sightings).await?).await;
         let unread = self.intake.writer().unread();
         for (topic, index) in unread {
             let name = plan.target.topics.values().find(|it| it.id == topic).map_or("", |it| &it.name);

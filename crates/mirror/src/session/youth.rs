@@ -1,12 +1,15 @@
 //! Notes which new copies are of topics that the source has just made. Only for those does another copy's cut vouch.
 
-use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
+use kafka_protocol::messages::MetadataRequest;
+use shoal_client::{Client, Connection, Target};
 use shoal_cuts::Sighting;
 use shoal_metadata::{Alarm, Fact};
+use tokio::time::timeout;
+use uuid::Uuid;
 
 use crate::catalog::Acl;
 use crate::mirror::Mirror;
@@ -14,13 +17,45 @@ use crate::plan::Plan;
 
 /// `None` if the source lets everybody see everything.
 type Rights = Option<BTreeSet<Acl>>;
-pub(super) type Sightings = shoal_cuts::Sightings<Rights>;
+
+/// A silent broker only costs the proof.
+const LIST_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Of one term.
+#[derive(Default)]
+pub(super) struct Sightings {
+    looks: shoal_cuts::Sightings<Rights>,
+    /// As of the last look.
+    hides_nothing: bool,
+    /// One connection, and the topics that it has last listed.
+    ///
+    /// ACLs are not all of a user's rights. Super users and the like are settings of each broker, which change only as it restarts.
+    witness: Option<(Connection, BTreeSet<Uuid>)>,
+}
+
+impl Sightings {
+    /// The topics that one connection lists now, and did not before.
+    async fn ask_witness(&mut self, source: &Client) -> Option<BTreeSet<Uuid>> {
+        let (mut connection, before) = match self.witness.take() {
+            _ if self.hides_nothing => return None,
+            Some((connection, topics)) => (connection, Some(topics)),
+            None => (source.connect(Target::Any).await.ok()?, None),
+        };
+        let request = MetadataRequest::default().with_topics(None).with_allow_auto_topic_creation(false);
+        let topics = connection.call(&request).await.ok()?.topics.into_iter().map(|it| it.topic_id).collect();
+        let (_, topics) = self.witness.insert((connection, topics));
+        Some(&*topics - &before?)
+    }
+}
 
 impl Mirror {
     /// Gives the target the source's topics, configs and rights. Gives the plan as it is afterwards.
-    pub(super) async fn follow_topics(&mut self, sightings: &RefCell<Sightings>) -> Result<Plan> {
+    pub(super) async fn follow_topics(&mut self, sightings: &mut Sightings) -> Result<Plan> {
         let unix_ms = SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as i64;
-        let (catalog, before) = self.look().await?;
+        let source = self.source.clone();
+        let (looked, appeared) =
+            tokio::join!(self.look(), timeout(LIST_TIMEOUT, sightings.ask_witness(&source.client)));
+        let ((catalog, before), appeared) = (looked?, appeared.ok().flatten().unwrap_or_default());
         let rights = match &catalog.access {
             _ if catalog.alarm == Alarm::Decisions => None,
             Some(access) => Some(access.is_enforced.then(|| access.acls.clone())),
@@ -29,12 +64,14 @@ impl Mirror {
         let hides_nothing = rights == Some(None);
         let names = BTreeMap::from_iter(catalog.topics.iter().map(|(name, topic)| (topic.id, name)));
         let sighting = Sighting { unix_ms, topics: names.keys().copied().collect(), rights };
-        let young = sightings.borrow_mut().handle(sighting, |topic, a, b| match (a, b) {
+        let mut young = sightings.looks.handle(sighting, |topic, a, b| match (a, b) {
             (Some(a), Some(b)) => {
                 !a.symmetric_difference(b).any(|it| it.is_about_topics() && it.covers(names[&topic]))
             }
             _ => a == b,
         });
+        young.retain(|topic, _| hides_nothing || appeared.contains(topic));
+        sightings.hides_nothing = hides_nothing;
         let new =
             Vec::from_iter(catalog.topics.iter().filter(|(name, _)| !before.copies.contains_key(*name)));
         let mut plan = self.planner.carry_out(&catalog, before).await?;

@@ -150,7 +150,8 @@ impl Survivors {
         })
         .await;
         operator.into_iter().for_each(|it| sim.cancel(it));
-        let in_store = BTreeSet::from_iter(sim.set_aside_in_store().iter().flat_map(records_in));
+        let in_store = if may_copy { sim.set_aside_in_store() } else { sim.waiting_in_store() };
+        let in_store = BTreeSet::from_iter(in_store.iter().flat_map(records_in));
         let image = sim.image();
         let set_aside: BTreeSet<_> = sim.brokers().into_iter().flat_map(|it| set_aside_on(sim, it)).collect();
         for (&id, acknowledged) in &self.acknowledged {

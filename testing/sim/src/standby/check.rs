@@ -13,7 +13,7 @@ use super::log::{Outcomes, Record};
 use super::site::{COMPACTED, Partition, Site};
 use crate::promise::broken;
 
-pub fn forced(world: &World, site: &Site, verdict: &Verdict) {
+pub fn forced(world: &World, index: usize, site: &Site, verdict: &Verdict) {
     let Some(time) = verdict.unix_ms else {
         mark!("standby: a loss is accepted");
         if !site.commits.is_empty() || site.own_commit.is_some() {
@@ -24,17 +24,18 @@ pub fn forced(world: &World, site: &Site, verdict: &Verdict) {
     mark!("standby: a forced promotion is checked");
     // A standby of a cluster that was promoted by force has no more than that one.
     if let Some(upstream) = world.sites[1].forced.unwrap_or(Some(time)) {
-        check(world, site, time.min(upstream));
+        check(world, index, site, time.min(upstream), time.min(upstream));
     }
 }
 
 /// Nothing is left behind.
 pub fn planned(world: &World) {
     mark!("standby: a planned promotion is checked");
-    check(world, &world.sites[1], world.now + 1);
+    check(world, 1, &world.sites[1], world.now + 1, world.history.last_look + 1);
 }
 
-fn check(World { sites, history, .. }: &World, site: &Site, time: i64) {
+/// The site has that `index`, and has every topic that it could have had at the time `chosen`.
+fn check(World { sites, history, .. }: &World, index: usize, site: &Site, time: i64, chosen: i64) {
     if site.compacts && !sites[0].compacts && history.compacted_until < time {
         broken!(Deletion, "a promoted topic has a config from before its cut");
     }
@@ -75,8 +76,8 @@ fn check(World { sites, history, .. }: &World, site: &Site, time: i64) {
         if partition.0 != COMPACTED {
             let is_deleted =
                 Some(offset) < site.source_starts.get(partition) || sites[0].log(*partition).is_none();
-            let is_left_out =
-                history.unvouched.contains(&partition.0) && !site.topics.contains_key(&partition.0);
+            let was_out_of_reach = |at| history.left_out_until.get(&(at, partition.0)) >= Some(&chosen);
+            let is_left_out = (0..=index).any(was_out_of_reach) && !site.topics.contains_key(&partition.0);
             return is_served(written) || is_deleted || is_left_out;
         }
         let is_deleted =

@@ -11,13 +11,13 @@ use super::{Actor, Shared, World, check, pause};
 
 /// A forced one, on a clone of the site.
 pub fn rehearse(world: &World, site: usize) {
-    let (mut forced, mut site) = (Forced::new(false), world.sites[site].clone());
+    let (index, mut forced, mut site) = (site, Forced::new(false), world.sites[site].clone());
     let verdict = loop {
         if let Some(outcome) = take_step(&mut forced, &mut site) {
             break outcome;
         }
     };
-    verdict.into_iter().for_each(|verdict| check::forced(world, &site, &verdict));
+    verdict.into_iter().for_each(|verdict| check::forced(world, index, &site, &verdict));
 }
 
 /// Gives the outcome once there is one, which is `None` for a refusal.
@@ -84,7 +84,7 @@ async fn promote_by_force(world: Shared) {
         }
     };
     let world = &*world.get();
-    verdict.into_iter().for_each(|verdict| check::forced(world, &world.sites[1], &verdict));
+    verdict.into_iter().for_each(|verdict| check::forced(world, 1, &world.sites[1], &verdict));
 }
 
 async fn promote(world: Shared, mirror: Mirror) {
@@ -111,7 +111,11 @@ async fn promote(world: Shared, mirror: Mirror) {
                 if world.get().history.is_closed && world.get().dice.chance(0.2) {
                     world.get().write_plainly(PLAIN);
                 }
-                world.get().sites[0].hidden.clear();
+                while !world.get().sites[0].hidden.is_empty() {
+                    world.get().reveal_topic();
+                }
+                let now = world.get().now;
+                world.get().history.last_look = now;
                 let objection = world.get().objection(session);
                 planned.handle_look(objection.map(Into::into), true);
                 continue;

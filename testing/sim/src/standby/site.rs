@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use shoal_base::{Offset, mark};
-use shoal_cuts::{Candidate, Verdict, is_to_be_copied, judge};
+use shoal_cuts::{Candidate, Promoted, Verdict, is_to_be_copied, judge};
 use shoal_metadata::{Alarm, CopyView, Cut, CutHead, CutId, Move, Purpose, Tenure, Term};
 use uuid::Uuid;
 
@@ -149,8 +149,8 @@ impl Site {
 
     /// The source's topics that no mirror copies any more.
     pub fn moved(&self) -> BTreeSet<Uuid> {
-        let has_taken_over = self.topics.is_empty() && !self.promoted.is_empty();
-        let deleted = self.moves.iter().filter(|&(_, &it)| !is_to_be_copied(Some(it), has_taken_over));
+        let others = Promoted::of(self.promoted.len(), self.topics.len());
+        let deleted = self.moves.iter().filter(|&(_, &it)| !is_to_be_copied(Some(it), others));
         deleted.chain(&self.promoted).map(|(&source, _)| source).collect()
     }
 
@@ -238,14 +238,21 @@ impl World {
     }
 
     /// It takes the mirror's term away, and from then on no promotion of the other topics speaks for it.
-    fn promote_one(&mut self, site: usize) -> Option<()> {
-        let site = Some(&mut self.sites[site]).filter(|it| !it.is_sealed && !it.is_promoted)?;
+    fn promote_one(&mut self, index: usize) -> Option<()> {
+        let site = Some(&mut self.sites[index]).filter(|it| !it.is_sealed && !it.is_promoted)?;
         let name = self.dice.pick_any(site.topics.keys().copied().filter(|&it| it > COMPACTED))?;
         let deletion = self.dice.pick(&[Move::DeletedAfterForce, Move::DeletedAfterForce, Move::Deleted]);
         site.promoted.insert(site.topics.remove(&name)?.source, deletion);
         site.tenure = None;
-        self.history.unvouched.insert(name);
+        self.history.left_out_until.insert((index, name), i64::MAX);
         Some(())
+    }
+
+    fn delete_promoted(&mut self, index: usize) -> Option<()> {
+        let (source, deletion) = self.sites[index].promoted.pop_first()?;
+        self.sites[index].moves.insert(source, deletion);
+        let (name, _) = self.sites[index - 1].with_id(source).filter(|_| deletion != Move::Deleted)?;
+        self.history.left_out_until.insert((index, name), self.now).map(drop)
     }
 
     fn compact_copy(&mut self, site: usize) -> Option<()> {
@@ -273,9 +280,7 @@ pub async fn run(world: Shared, site: usize, is_last: bool) {
         match world.dice.between(0, 299) {
             0..150 => _ = world.compact_copy(site),
             297 if is_last && world.losses > 0 => _ = world.promote_one(site),
-            285..297 if let Some((source, deletion)) = world.sites[site].promoted.pop_first() => {
-                world.sites[site].moves.insert(source, deletion);
-            }
+            285..297 if !world.sites[site].promoted.is_empty() => _ = world.delete_promoted(site),
             150..299 if !world.late.is_empty() => {
                 let at = world.dice.between(0, world.late.len() as u64 - 1) as usize;
                 let (site, term, request) = world.late.swap_remove(at);

@@ -35,8 +35,10 @@ pub struct History {
     /// When each of a producer's transactions was confirmed. Its group's commit comes later, in the same order.
     pub confirmed: BTreeMap<i64, Vec<i64>>,
     pub deleted: BTreeMap<(Partition, Offset), i64>,
-    /// The topics that have been hidden, or promoted alone. A standby promises nothing of one that it lacks.
-    pub unvouched: BTreeSet<u8>,
+    /// By a site and the name of a topic, until when that was hidden there, or promoted alone. Only a cut from before then may lack it.
+    pub left_out_until: BTreeMap<(usize, u8), i64>,
+    /// When a planned promotion last compared the standby with its source.
+    pub last_look: i64,
     /// The times in which the source has had a loss alarm, each with its gravity.
     pub alarms: Vec<(Range<i64>, Alarm)>,
     /// When the source last stopped compacting.
@@ -160,6 +162,13 @@ impl World {
         }
     }
 
+    pub fn reveal_topic(&mut self) {
+        let source = &mut self.sites[0];
+        if let Some((name, _)) = source.hidden.pop_first().and_then(|id| source.with_id(id)) {
+            self.history.left_out_until.insert((0, name), self.now);
+        }
+    }
+
     fn do_chore(&mut self) {
         if !self.takes_writes() {
             return;
@@ -196,7 +205,7 @@ impl World {
                     source.topics.insert(name, Topic::at_source(name));
                     if dice.chance(0.4) {
                         source.hidden.insert(source.topics[&name].id);
-                        history.unvouched.insert(name);
+                        history.left_out_until.insert((0, name), i64::MAX);
                     }
                 }
             }
@@ -209,7 +218,7 @@ impl World {
                 standby.waiting_commit.get_or_insert(now);
                 self.write_plainly(PLAIN);
             }
-            40 => _ = source.hidden.pop_first(),
+            40 => self.reveal_topic(),
             41 if source.alarm > Alarm::None => {
                 history.alarms.last_mut().expect("it is open").0.end = now;
                 source.alarm = Alarm::None;

@@ -314,6 +314,27 @@ fn a_store_has_moved_only_once_every_broker_has_the_new_one_and_that_has_every_o
     });
 }
 
+/// `journal/bugs/claim-accepts-a-garbled-copy.md`
+#[test]
+fn a_claim_reads_the_objects_of_a_moved_store() {
+    script(with_store(3), async |sim| {
+        let (partition, _) = up_to_the_snapshot(sim).await;
+        sim.copy_store_to_new_location();
+        sim.expect_bad_objects();
+        for key in sim.objects() {
+            sim.harm_object(&key, |it| Some([&[!it[0]], &it[1..]].concat().into()));
+        }
+        for broker in sim.brokers() {
+            restart_at_new_store(sim, broker).await;
+        }
+        assert!(claim(sim).await.unwrap_err().contains("corrupt"));
+
+        sim.copy_old_store_again();
+        claim(sim).await.unwrap();
+        sim.within(secs(60), "all is read", sim.consumer(&partition).read_to(5)).await;
+    });
+}
+
 #[test]
 fn a_claim_ends_with_its_reason_while_the_store_is_away_and_outlasts_its_controller() {
     script(with_store(3), async |sim| {
