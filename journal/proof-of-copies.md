@@ -38,6 +38,20 @@ A flaw would not do for a forced leader: the mirror's audit clears flaws, and co
 
 To copy nothing that is closed at the source needs no state, but a closed topic may rightly be copied to a third cluster. To take a name in `--topics` for a request would bring the topic back with each restart of the mirror. So the target remembers the deletion, and `reopen` is the request.
 
+## The same mistake, five more times
+
+A second check found more claims that rested on something absent.
+
+| What was absent | It passed for | What is demanded now |
+|---|---|---|
+| A change of the ACLs | [the same rights](bugs/new-super-user-takes-old-topics-for-new.md) | One connection sees the topic appear. |
+| A folder's identity | [the same folder](bugs/clone-of-the-last-release-deletes-production-objects.md) | A whole identity, on both sides |
+| A difference in size | [a sound copy](bugs/claim-accepts-a-garbled-copy.md) | Every object is read. |
+| A commit, under an alarm | [its deletion](bugs/backup-prunes-the-commits-that-its-cluster-has-lost.md) | The operator's acknowledgement |
+| A copy that is still mirrored | [a takeover](bugs/deleted-topic-comes-back-after-a-takeover.md), and its return for a drill | A record, made with the seal |
+
+The model's check had excused every topic that was ever hidden or promoted alone, at either standby. It now excuses one only if that lasted until the time of the cut, and only at that site and behind it.
+
 ## Pruning
 
 A grace period for objects would rest on a clock, and a paused backup outlasts any. A claim needs none: each side writes before it reads. The claim of a killed backup goes by its number, as its objects always did.

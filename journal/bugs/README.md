@@ -3,7 +3,7 @@
 Each has a file that tells how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. A bug's kind is (A) lost data, (B) a wrong answer,
 (C) a crash or hang, (D) a security hole, or (E) another broken promise. What is left of each is under [Known issues](../../docs/known-issues.md).
 
-## Fixed (856)
+## Fixed (864)
 
 - **Lost data:** [a-seed-outvotes-a-survivor](a-seed-outvotes-a-survivor.md), [abandoned-request](abandoned-request.md),
   [another-kafka-brokers-retention-empties-the-copy](another-kafka-brokers-retention-empties-the-copy.md),
@@ -15,15 +15,17 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [backup-of-a-standby-takes-the-unsafe-commit](backup-of-a-standby-takes-the-unsafe-commit.md),
   [backup-overlooks-a-compacted-topics-loss](backup-overlooks-a-compacted-topics-loss.md),
   [backup-overlooks-a-lost-partition](backup-overlooks-a-lost-partition.md), [backup-overlooks-a-lost-topic](backup-overlooks-a-lost-topic.md),
+  [backup-prunes-the-commits-that-its-cluster-has-lost](backup-prunes-the-commits-that-its-cluster-has-lost.md),
   [backup-prunes-the-last-copy-of-given-up-records](backup-prunes-the-last-copy-of-given-up-records.md),
   [bad-job-takes-its-neighbours-along](bad-job-takes-its-neighbours-along.md),
   [bad-job-takes-other-leaders-jobs-along](bad-job-takes-other-leaders-jobs-along.md),
   [bare-retention-deletes-without-a-question](bare-retention-deletes-without-a-question.md),
-  [batch-behind-a-reused-sequence-confirms-it](batch-behind-a-reused-sequence-confirms-it.md),
+  [batch-behind-a-reused-sequence-confirms-it](batch-behind-a-reused-sequence-confirms-it.md), [claim-accepts-a-garbled-copy](claim-accepts-a-garbled-copy.md),
   [claim-of-a-moved-store-forgets-what-is-to-be-set-aside](claim-of-a-moved-store-forgets-what-is-to-be-set-aside.md),
   [clean-restarts-give-up-jobs-of-several-leaders](clean-restarts-give-up-jobs-of-several-leaders.md), [clock-set-back-and-forth](clock-set-back-and-forth.md),
   [clocks-reset-apart](clocks-reset-apart.md), [clocks-wrong-together](clocks-wrong-together.md),
   [clone-from-before-the-upgrade-deletes-production-objects](clone-from-before-the-upgrade-deletes-production-objects.md),
+  [clone-of-the-last-release-deletes-production-objects](clone-of-the-last-release-deletes-production-objects.md),
   [clone-on-the-same-machines-deletes-production-objects](clone-on-the-same-machines-deletes-production-objects.md),
   [closed-file-hides-a-failed-write](closed-file-hides-a-failed-write.md),
   [closed-socket-repeats-its-acknowledgement](closed-socket-repeats-its-acknowledgement.md),
@@ -91,6 +93,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [moved-group-is-forgotten-in-a-failover](moved-group-is-forgotten-in-a-failover.md), [moved-group-outruns-its-output](moved-group-outruns-its-output.md),
   [moved-groups-later-output-is-lost](moved-groups-later-output-is-lost.md),
   [needless-refusal-tears-a-transaction-of-kafkajs](needless-refusal-tears-a-transaction-of-kafkajs.md),
+  [new-super-user-takes-old-topics-for-new](new-super-user-takes-old-topics-for-new.md),
   [old-broker-expires-while-the-alarm-says-that-nothing-does](old-broker-expires-while-the-alarm-says-that-nothing-does.md),
   [old-mirror-deletes-the-promoted-standbys-records](old-mirror-deletes-the-promoted-standbys-records.md),
   [old-mirror-strips-the-promoted-standby](old-mirror-strips-the-promoted-standby.md),
@@ -154,6 +157,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [standby-deletes-input-whose-output-it-lacks](standby-deletes-input-whose-output-it-lacks.md),
   [standby-gets-a-commit-before-its-output](standby-gets-a-commit-before-its-output.md), [standby-of-a-standby-skips-work](standby-of-a-standby-skips-work.md),
   [standby-still-deletes-input-whose-output-it-lacks](standby-still-deletes-input-whose-output-it-lacks.md),
+  [standbys-backup-vouches-for-a-reopened-topic](standbys-backup-vouches-for-a-reopened-topic.md),
   [start-deletes-an-operators-file](start-deletes-an-operators-file.md), [start-drops-what-it-should-keep](start-drops-what-it-should-keep.md),
   [static-member-that-moves-during-the-first-copy-misses-records](static-member-that-moves-during-the-first-copy-misses-records.md),
   [successor-forgets-the-blackout](successor-forgets-the-blackout.md), [survivor-is-not-asked](survivor-is-not-asked.md),
@@ -194,7 +198,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [dead-letter-is-dated-by-one-clock](dead-letter-is-dated-by-one-clock.md), [delete-all-at-old-leader](delete-all-at-old-leader.md),
   [deleted-acls-misreported](deleted-acls-misreported.md), [deleted-commits-stay-in-the-copy](deleted-commits-stay-in-the-copy.md),
   [deleted-promoted-topic-comes-back](deleted-promoted-topic-comes-back.md),
-  [deleted-records-return-after-two-overrides](deleted-records-return-after-two-overrides.md), [deleted-yet-confirmed](deleted-yet-confirmed.md),
+  [deleted-records-return-after-two-overrides](deleted-records-return-after-two-overrides.md),
+  [deleted-topic-comes-back-after-a-takeover](deleted-topic-comes-back-after-a-takeover.md), [deleted-yet-confirmed](deleted-yet-confirmed.md),
   [deletion-that-no-replica-reports-is-forgotten](deletion-that-no-replica-reports-is-forgotten.md),
   [deposed-leader-answers-a-session-with-no-news](deposed-leader-answers-a-session-with-no-news.md),
   [deposed-leader-describes-no-transaction](deposed-leader-describes-no-transaction.md), [deposed-leader-knows-no-epoch](deposed-leader-knows-no-epoch.md),
@@ -277,6 +282,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [regrown-partition-inherits-a-commit](regrown-partition-inherits-a-commit.md), [removed-file-raises-alarm](removed-file-raises-alarm.md),
   [reopened-topic-passes-for-copied](reopened-topic-passes-for-copied.md),
   [repeated-forced-promotion-forgets-its-doubts](repeated-forced-promotion-forgets-its-doubts.md),
+  [repeated-promotion-objects-to-an-old-deletion](repeated-promotion-objects-to-an-old-deletion.md),
   [replay-revives-aborted-records](replay-revives-aborted-records.md), [reset-at-a-late-coordinator-is-cut-back](reset-at-a-late-coordinator-is-cut-back.md),
   [restart-forgets-damage](restart-forgets-damage.md), [restore-claims-an-earlier-backups-commits](restore-claims-an-earlier-backups-commits.md),
   [restore-claims-records-that-it-has-not-restored](restore-claims-records-that-it-has-not-restored.md),
@@ -458,9 +464,11 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [damaged-bundle-stalls-an-erasure](damaged-bundle-stalls-an-erasure.md), [damaged-copy-cannot-lead](damaged-copy-cannot-lead.md),
   [damaged-log-holds-shared-files](damaged-log-holds-shared-files.md), [dashboard-keeps-old-authority](dashboard-keeps-old-authority.md),
   [data-dir-list-makes-one-folder](data-dir-list-makes-one-folder.md),
-  [deleted-batches-fail-new-sends-of-kafkajs](deleted-batches-fail-new-sends-of-kafkajs.md), [deleted-value-never-compacted](deleted-value-never-compacted.md),
-  [deletion-calls-a-sound-store-away](deletion-calls-a-sound-store-away.md), [demoted-broker-holds-its-clients](demoted-broker-holds-its-clients.md),
-  [demoted-leader-comes-back](demoted-leader-comes-back.md), [demoted-leader-keeps-it](demoted-leader-keeps-it.md),
+  [deleted-batches-fail-new-sends-of-kafkajs](deleted-batches-fail-new-sends-of-kafkajs.md),
+  [deleted-promoted-topic-stops-an-older-mirror](deleted-promoted-topic-stops-an-older-mirror.md),
+  [deleted-value-never-compacted](deleted-value-never-compacted.md), [deletion-calls-a-sound-store-away](deletion-calls-a-sound-store-away.md),
+  [demoted-broker-holds-its-clients](demoted-broker-holds-its-clients.md), [demoted-leader-comes-back](demoted-leader-comes-back.md),
+  [demoted-leader-keeps-it](demoted-leader-keeps-it.md),
   [dismissed-producer-never-hears-of-the-new-leader](dismissed-producer-never-hears-of-the-new-leader.md),
   [doubt-of-a-deleted-topic-fails-every-backup](doubt-of-a-deleted-topic-fails-every-backup.md), [doubt-stays-on-a-whole-copy](doubt-stays-on-a-whole-copy.md),
   [drained-broker-rejoins](drained-broker-rejoins.md), [drought-is-called-healthy](drought-is-called-healthy.md),
@@ -587,24 +595,18 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [refused-voter-cannot-stand-in](refused-voter-cannot-stand-in.md), [two-of-three-return-in-vain](two-of-three-return-in-vain.md),
   [wiped-plus-dead-stops](wiped-plus-dead-stops.md).
 
-## There was no time for these (73)
+## There was no time for these (65)
 
-- **Lost data:** [backup-prunes-the-commits-that-its-cluster-has-lost](backup-prunes-the-commits-that-its-cluster-has-lost.md),
-  [claim-accepts-a-garbled-copy](claim-accepts-a-garbled-copy.md),
-  [clone-of-the-last-release-deletes-production-objects](clone-of-the-last-release-deletes-production-objects.md),
-  [clone-with-its-memory-is-the-original](clone-with-its-memory-is-the-original.md),
+- **Lost data:** [clone-with-its-memory-is-the-original](clone-with-its-memory-is-the-original.md),
   [given-up-change-undoes-a-later-one](given-up-change-undoes-a-later-one.md),
   [last-delivery-follows-another-bad-job](last-delivery-follows-another-bad-job.md),
-  [new-super-user-takes-old-topics-for-new](new-super-user-takes-old-topics-for-new.md),
   [position-without-an-epoch-skips-new-records](position-without-an-epoch-skips-new-records.md),
   [reverted-machine-stays-trusted](reverted-machine-stays-trusted.md), [rollback-unseen](rollback-unseen.md),
   [send-to-two-topics-straddles-two-gateways](send-to-two-topics-straddles-two-gateways.md),
-  [standbys-backup-vouches-for-a-reopened-topic](standbys-backup-vouches-for-a-reopened-topic.md),
   [stock-client-repeats-a-deletion-unnoticed](stock-client-repeats-a-deletion-unnoticed.md),
   [store-on-record-is-removed-all-the-same](store-on-record-is-removed-all-the-same.md), [unseen-damage-is-a-second-disk](unseen-damage-is-a-second-disk.md),
   [voters-go-back-beside-one-dead-machine](voters-go-back-beside-one-dead-machine.md).
 - **Wrong answers:** [can-stop-page-says-yes-after-another-broker-has-stopped](can-stop-page-says-yes-after-another-broker-has-stopped.md),
-  [deleted-topic-comes-back-after-a-takeover](deleted-topic-comes-back-after-a-takeover.md),
   [deleted-topic-rewinds-groups-of-later-topics](deleted-topic-rewinds-groups-of-later-topics.md),
   [forced-leader-commits-an-aborted-record](forced-leader-commits-an-aborted-record.md),
   [garbled-upload-passes-for-a-rotten-object](garbled-upload-passes-for-a-rotten-object.md),
@@ -613,7 +615,6 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [kafka-python-lists-no-groups-of-a-broker-that-is-back](kafka-python-lists-no-groups-of-a-broker-that-is-back.md),
   [librdkafka-lists-some-groups-without-an-error](librdkafka-lists-some-groups-without-an-error.md), [new-epoch-stores-twice](new-epoch-stores-twice.md),
   [no-alert-fires-when-every-pod-is-gone](no-alert-fires-when-every-pod-is-gone.md),
-  [repeated-promotion-objects-to-an-old-deletion](repeated-promotion-objects-to-an-old-deletion.md),
   [timed-out-commit-of-librdkafka-undoes-a-later-one](timed-out-commit-of-librdkafka-undoes-a-later-one.md),
   [transaction-without-keys-commits-records-twice](transaction-without-keys-commits-records-twice.md),
   [two-gateways-deliver-a-record-twice](two-gateways-deliver-a-record-twice.md),
@@ -637,7 +638,6 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [clocks-that-were-always-behind-refuse-right-timestamps](clocks-that-were-always-behind-refuse-right-timestamps.md),
   [cut-off-broker-fails-new-producers-of-franz-go](cut-off-broker-fails-new-producers-of-franz-go.md),
   [deleted-named-topic-stops-the-backup-after-next](deleted-named-topic-stops-the-backup-after-next.md),
-  [deleted-promoted-topic-stops-an-older-mirror](deleted-promoted-topic-stops-an-older-mirror.md),
   [deleted-topic-keeps-its-room-behind-one-small-segment](deleted-topic-keeps-its-room-behind-one-small-segment.md),
   [demoted-leader-returns-beside-a-fenced-follower](demoted-leader-returns-beside-a-fenced-follower.md),
   [erasure-misses-its-deadline-among-many-logs](erasure-misses-its-deadline-among-many-logs.md),
@@ -651,10 +651,9 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [topic-replicas-pins-two-replicas-to-one-rack](topic-replicas-pins-two-replicas-to-one-rack.md),
   [topic-replicas-takes-back-a-leave-to-stop](topic-replicas-takes-back-a-leave-to-stop.md), [upload-outlasts-its-topic](upload-outlasts-its-topic.md).
 
-## No test shows these yet (36)
+## No test shows these yet (35)
 
 - **Lost data:** [backup-of-the-last-second-passes-for-a-move](backup-of-the-last-second-passes-for-a-move.md),
-  [seed-loses-an-uploaded-record-after-old-metadata](seed-loses-an-uploaded-record-after-old-metadata.md),
   [two-stale-brokers-of-kafka-mislead-a-mirror](two-stale-brokers-of-kafka-mislead-a-mirror.md).
 - **Wrong answers:** [apply-leaves-a-quota-of-a-literal-star](apply-leaves-a-quota-of-a-literal-star.md),
   [consume-passes-a-deleted-offset-in-silence](consume-passes-a-deleted-offset-in-silence.md),
@@ -695,8 +694,9 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [first-retry-after-an-abort-is-refused](first-retry-after-an-abort-is-refused.md).
 - **Other broken promises:** [refused-write-takes-effect](refused-write-takes-effect.md).
 
-## Not bugs (3)
+## Not bugs (4)
 
+- **Lost data:** [seed-loses-an-uploaded-record-after-old-metadata](seed-loses-an-uploaded-record-after-old-metadata.md).
 - **Wrong answers:** [census-disagrees](census-disagrees.md).
 - **Crashes and hangs:** [spin-after-a-flood](spin-after-a-flood.md).
 - **Other broken promises:** [route-of-another-run](route-of-another-run.md).

@@ -1,14 +1,6 @@
 # backup-prunes-the-commits-that-its-cluster-has-lost
 
-**Status:** open, no time. **Kind:** A.
-
-**Feature:** mirroring. **Title:** A backup ignores its cluster's loss alarm.
-
-**What is left:** After a recovery that has lost commits, the next backup succeeds without them, and `--keep` deletes the backup that has their last copy. Stop the backups before a recovery, until its alarm is acknowledged.
-
-**Met:** in rare faults.
-
-**Test:** `backup-prunes-the-commits-that-its-cluster-has-lost`.
+**Status:** fixed. **Kind:** A.
 
 **Found by:** an independent check of the fixes to mirrors and backups.
 
@@ -17,4 +9,11 @@ A mirror now keeps the commit in the same history. By reading, lost users, ACLs,
 
 **The cause.** `Store::make` (`mirror/src/backup/mod.rs`) compares only records and topics with the last backup, and nothing holds `Store::prune` back while the cluster has an alarm.
 
-**A fix to try.** Let a backup under an open alarm warn, delete no other and not count for `--keep`.
+**The fix.** `mirror/src/backup/alarms.rs`. A backup that ends under an open alarm warns, and does not count for `--keep`, so the earlier ones stay until an operator has acknowledged the alarm.
+If it lacks a commit of the last whole backup, or has an earlier one, it is not whole, and a restore passes over it. After lost decisions, so it is if any config, right, quota or setting differs. `--full` waives only this second rule.
+
+**What was turned down.** To call every backup under an alarm flawed takes less code. But one unread alarm about a bad sector would then make a restore take a backup that is weeks old.
+
+**The tests.** `no_backup_under_an_alarm_replaces_an_earlier_one_and_one_that_lacks_something_is_not_whole`, and the case.
+
+**The cost.** Backups pile up while an alarm is open. A group that is deleted or taken back meanwhile makes them exit with 1. A `shoal backup` of 0.5.0 still counts them.

@@ -1,14 +1,6 @@
 # clone-of-the-last-release-deletes-production-objects
 
-**Status:** open, no time. **Kind:** A.
-
-**Feature:** tiering. **Title:** A machine still takes some clones of a volume for the original.
-
-**What is left:** A clone that is mounted in its original's place without a reboot still deletes the original's objects, if that last ran 0.5.0 or the volumes have Btrfs. Reboot before a rehearsal, or give the clone a copy of the store.
-
-**Met:** in rare faults.
-
-**Test:** `clone-of-the-last-release-deletes-production-objects`.
+**Status:** fixed. **Kind:** A.
 
 **Found by:** an independent check of the fixes to mirrors and backups.
 
@@ -17,4 +9,10 @@ It breaks T3, Q25 and N4. The changelog says that such a clone deletes nothing a
 
 **The cause.** `SyncWatermark::open` (`disk/src/sync_watermark.rs`) takes an unknown identity for a matching one. Release 0.5.0 left none. Btrfs gives its files an anonymous device, which has no `diskseq`, so both sides have 0 there, and a clone keeps the inode and the time of birth. By reading, ZFS is alike.
 
-**A fix to try.** Let only a whole identity prove a restart, and find the device of such a file system by its mount. An upgrade then costs one claim of the store.
+**The fix.** Only a whole identity proves that a folder is the same. Where the kernel numbers no device, the mount's unique id and the subvolume stand in for that number. Without those too, no voter's restart is verified.
+
+**What was turned down.** To find the device by the mount's source fails for ZFS, for several devices, and in a container without the device's file.
+
+**The tests.** `a_sync_watermark_tells_its_folder_from_another_at_the_same_path`, and both cases. ZFS was not run.
+
+**The cost.** A voter's first start after 0.5.0 counts as a reboot, so an upgrade of all brokers at once needs one claim of the store. On Btrfs or ZFS so does each restart of a container, and before Linux 6.8 each restart of the process.

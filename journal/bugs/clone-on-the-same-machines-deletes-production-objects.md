@@ -14,4 +14,4 @@
 
 **The cost.** A volume that is detached and attached again counts as after a reboot. Linux before 5.15 numbers no devices, and a clone that is written over its original on the same device is still taken for it.
 
-**What remains.** [Clones of 0.5.0, and on Btrfs](clone-of-the-last-release-deletes-production-objects.md).
+**Mended later.** [Clones of 0.5.0, and on Btrfs](clone-of-the-last-release-deletes-production-objects.md), still passed.

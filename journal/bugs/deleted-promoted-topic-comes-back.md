@@ -14,4 +14,4 @@
 
 **The cost.** It takes cluster version 13, and about 70 bytes of metadata for each such topic.
 
-**What remains.** A deletion [after a takeover](deleted-topic-comes-back-after-a-takeover.md) can still be undone. And the refusal [stops a mirror of 0.5.0](deleted-promoted-topic-stops-an-older-mirror.md), which is the lesser harm: it warns, and a new mirror ends it.
+**Mended later.** A deletion [after a takeover](deleted-topic-comes-back-after-a-takeover.md) could still be undone, and the refusal [stopped a mirror of 0.5.0](deleted-promoted-topic-stops-an-older-mirror.md).

@@ -1,14 +1,6 @@
 # new-super-user-takes-old-topics-for-new
 
-**Status:** open, no time. **Kind:** A.
-
-**Feature:** mirroring. **Title:** A mirror that becomes a super user takes old topics for new ones.
-
-**What is left:** If the mirror's user becomes a super user while the mirror runs, a forced promotion amid the first copy of the topics that it then sees says that all is there. Restart the mirror with that change, or grant by ACLs.
-
-**Met:** in rare faults.
-
-**Test:** `new-super-user-takes-old-topics-for-new`.
+**Status:** fixed. **Kind:** A.
 
 **Found by:** an independent check of the fixes to mirrors and backups.
 
@@ -17,4 +9,10 @@ The forced promotion exits with 0 and says that all is here, with 1,990 of 30,01
 
 **The cause.** `Mirror::follow_topics` (`mirror/src/session/youth.rs`) takes equal ACLs for equal rights, and a term's sightings outlast the source's restart. By reading, Kafka's `super.users` and `allow.everyone.if.no.acl.found` do the same.
 
-**A fix to try.** Count the user's effective rights among what must stay the same, such as the authorized operations that Metadata tells, and forget the sightings when a connection to the source is made anew.
+**The fix.** Whatever is no ACL is fixed for the life of a broker's process and of a login. So a topic counts as new only if *one connection* has listed the topics without it, and then with it. The mirror keeps a connection for that, if its source has ACLs.
+
+**What was turned down.** Metadata tells the authorized operations only of topics that it shows. To forget the sightings with each new connection would miss a rolling restart, in which the mirror can turn to a connection that it already has.
+
+**The test.** The case of this name.
+
+**The cost.** One more list of topics in each plan. A topic that is made just as that connection's broker restarts has no proof, so a forced promotion objects to it until its first cut.

@@ -16,4 +16,4 @@ Once the simulator granted and drilled topics, 2 of 1,500 seeds found a second w
 
 **The cost.** Until its first cut, a forced promotion also objects to a topic that was made together with its ACLs, or at a source with ACLs while no mirror ran, or before cluster version 13. `--exclude` leaves it out. A grant that shows in no ACL, as with a foreign authorizer at Kafka, is not seen.
 
-**What remains.** A mirror that [becomes a super user](new-super-user-takes-old-topics-for-new.md) gains topics under the same ACLs.
+**Mended later.** A mirror that [became a super user](new-super-user-takes-old-topics-for-new.md) gained topics under the same ACLs.

@@ -14,4 +14,4 @@
 
 **The cost.** Before cluster version 13 the promotion only names the topic.
 
-**What remains.** [A standby's backup](standbys-backup-vouches-for-a-reopened-topic.md) still vouches for such a topic.
+**Mended later.** [A standby's backup](standbys-backup-vouches-for-a-reopened-topic.md) had the same fault.

@@ -1,14 +1,6 @@
 # repeated-promotion-objects-to-an-old-deletion
 
-**Status:** open, no time. **Kind:** B.
-
-**Feature:** mirroring. **Title:** A repeated forced promotion can tell of a loss that is none.
-
-**What is left:** If a copy was ever deleted after another topic had been promoted by force, a second run of a later forced promotion exits with 1, and says that every group starts again. Go by the first run.
-
-**Met:** in rare faults.
-
-**Test:** `repeated-promotion-objects-to-an-old-deletion`.
+**Status:** fixed. **Kind:** B.
 
 **Found by:** an independent check of the fixes to mirrors and backups.
 
@@ -16,4 +8,8 @@
 
 **The cause.** `void_last_cut_of` (`controller/src/admin/cuts.rs`) marks promoted topics as `lost` too, and no cut clears that. Once all are promoted, `Mirrored::promoted_together` takes every sealed topic for one of the last run.
 
-**A fix to try.** Let a repeated run speak only for the topics of the last promotion's term.
+**The fix.** A deletion marks a promoted topic only if the deleted copy was sealed, and so of an interrupted promotion. And a repeated run does not speak for a topic whose mirror has gone on to the cut of another chosen one. It used to name that topic's older time, too.
+
+**The tests.** `a_deleted_copy_does_not_void_the_cut_of_a_finished_promotion`, `a_repeated_promotion_speaks_only_for_the_last_of_those_that_it_chooses`, and the case.
+
+A topic that was promoted with `--accept-loss` before its first cut has no cut to go by, so a repeated run that chooses it still tells of that loss.

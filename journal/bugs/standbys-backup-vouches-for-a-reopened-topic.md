@@ -1,14 +1,6 @@
 # standbys-backup-vouches-for-a-reopened-topic
 
-**Status:** open, no time. **Kind:** A.
-
-**Feature:** mirroring. **Title:** A standby's backup vouches for a topic whose move was called off.
-
-**What is left:** After `shoal mirror reopen`, a standby's backup says that it has all that the source had, but lacks the reopened topic's later records. Delete the promoted topic, so that it is copied again.
-
-**Met:** in one fault.
-
-**Test:** `standbys-backup-vouches-for-a-reopened-topic`.
+**Status:** fixed. **Kind:** A.
 
 **Found by:** an independent check of the fixes to mirrors and backups.
 
@@ -16,4 +8,8 @@
 
 **The cause.** Only `Mirrored::forced_verdict` (`mirror/src/cluster/mirrored.rs`) objects to a move that was called off. `Cluster::upstream`, which backups and standbys of standbys ask, judges only the unpromoted topics.
 
-**A fix to try.** Let `upstream` ask `forced_verdict`.
+**The fix.** Promotions, backups and standbys of standbys all get their verdict on a choice of topics from `Mirrored::verdict_of_choice`, which objects to every chosen topic whose move was called off.
+
+**The tests.** `a_forced_promotion_does_not_speak_for_an_earlier_one_and_objects_if_that_was_called_off`, and the case.
+
+**The cost.** Until the promoted topic is deleted or excluded, the standby's backups are not whole, and its own standby gets no cut.

@@ -43,4 +43,6 @@ def deleted_promoted_topic_stops_an_older_mirror(cluster):
     do(standby, f"mirror promote --from {addresses(source)} --topics billing")
     assert await_cut(standby), "the mirror does not go on"
     do(standby, "topic delete billing --yes"), time.sleep(3)
-    return not await_cut(standby) and f"no cut comes, after {last_warning(standby)}"
+    if not await_cut(standby):
+        return f"no cut comes, after {last_warning(standby)}"
+    return (back := standby.cli("consume billing", seconds=10).stdout.split()) and f"{len(back)} deleted records are back"

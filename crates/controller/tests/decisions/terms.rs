@@ -362,10 +362,10 @@ fn a_promoted_topic_that_is_deleted_is_copied_again_only_once_its_move_is_called
     world.admin(Admin::DeleteTopic(world.topic("a").id)).unwrap();
     assert_eq!(through_a_snapshot(&world.image).copies.moves["far"], Move::Deleted);
     // `journal/bugs/deleted-promoted-topic-stops-an-older-mirror.md`
-    world.admin(stamped(term, 1, creation("again"))).unwrap();
-    assert!(!world.topic("again").is_mirrored());
-    assert!(world.image.held_in(term, world.topic("again")).is_err(), "no mirror can write to it");
-    world.admin(Admin::DeleteTopic(world.topic("again").id)).unwrap();
+    world.admin(stamped(term, 1, creation("back"))).unwrap();
+    assert!(!world.topic("back").is_mirrored());
+    assert!(world.image.held_in(term, world.topic("back")).is_err(), "no mirror can write to it");
+    world.admin(Admin::DeleteTopic(world.topic("back").id)).unwrap();
     assert_eq!(world.image.copies.moves["far"], Move::Deleted);
 
     world.copying(call_off()).unwrap();
@@ -379,24 +379,26 @@ fn a_promoted_topic_that_is_deleted_is_copied_again_only_once_its_move_is_called
 fn a_takeover_does_not_become_a_drill_when_a_mirror_adds_a_topic() {
     let mut world = World::new(3, 3);
     world.admin(Admin::RaiseVersion(Version::V13)).unwrap();
+    // A deleted name is held for a while, so each copy of one topic gets another.
+    let source = |name: &str| format!("far/{}", &name[..1]);
     let copy = |world: &mut World, name: &str| {
         let term = world.take(Purpose::Mirror, &[]).unwrap();
-        world.admin(stamped(term, 1, creation_from(name, &format!("far/{name}")))).unwrap();
+        world.admin(stamped(term, 1, creation_from(name, &source(name)))).unwrap();
     };
     let delete = |world: &mut World, name: &str| {
         world.admin(Admin::DeleteTopic(world.topic(name).id)).unwrap();
-        world.image.copies.moves[&format!("far/{name}")]
+        world.image.copies.moves[&source(name)]
     };
     ["a", "b"].into_iter().for_each(|name| copy(&mut world, name));
     world.force(&["a"]);
     assert_eq!(delete(&mut world, "a"), Move::DeletedAfterForce);
-    copy(&mut world, "a");
-    world.force(&["a", "b"]);
+    copy(&mut world, "a2");
+    world.force(&["a2", "b"]);
     copy(&mut world, "c");
-    assert_eq!([delete(&mut world, "a"), delete(&mut world, "b")], [Move::TakenOver; 2]);
-    copy(&mut world, "a");
-    world.force(&["a"]);
-    assert_eq!(delete(&mut world, "a"), Move::DeletedAfterForce);
+    assert_eq!([delete(&mut world, "a2"), delete(&mut world, "b")], [Move::TakenOver; 2]);
+    copy(&mut world, "a3");
+    world.force(&["a3"]);
+    assert_eq!(delete(&mut world, "a3"), Move::DeletedAfterForce);
 }
 
 /// `journal/bugs/repeated-promotion-objects-to-an-old-deletion.md`
