@@ -45,4 +45,6 @@ def deleted_promoted_topic_stops_an_older_mirror(cluster):
     do(standby, "topic delete billing --yes"), time.sleep(3)
     if not await_cut(standby):
         return f"no cut comes, after {last_warning(standby)}"
-    return (back := standby.cli("consume billing", seconds=10).stdout.split()) and f"{len(back)} deleted records are back"
+    return (
+        back := standby.cli("consume billing", seconds=10).stdout.split()
+    ) and f"{len(back)} deleted records are back"
