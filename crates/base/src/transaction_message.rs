@@ -38,8 +38,20 @@ pub struct Marker {
     /// Counts from 1.
     pub number: u64,
     pub commits: bool,
-    /// Only for tools to show.
+    /// For tools to show. It is negative in a [reminder](Self::reminder), and in a marker that a leader has made up.
     pub coordinator_epoch: i32,
+}
+
+impl Marker {
+    /// Of an abort that the partition has confirmed before. Only a forced leader acts on it. Since cluster version 13.
+    pub fn reminder(producer: ProducerEpoch, number: u64) -> Self {
+        Self { producer, number, commits: false, coordinator_epoch: -1 }
+    }
+
+    /// Of one that a coordinator has sent.
+    pub fn is_reminder(self) -> bool {
+        self.coordinator_epoch < 0
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

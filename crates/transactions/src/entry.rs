@@ -256,7 +256,7 @@ impl Entry {
                 self.handle_marked(partition, self.decided);
             } else if let Some((leader, _)) = replicas.leader_of(partition) {
                 let markers =
-                    self.state.markers_for(partition).filter(|marker| marker.number <= self.decided);
+                    self.state.markers_to_send(partition).filter(|marker| marker.number <= self.decided);
                 shared
                     .messages
                     .push((leader, TransactionMessage::Mark { partition, markers: markers.collect() }));

@@ -14,6 +14,7 @@ mod coordinator;
 mod entry;
 mod inquest;
 mod limits;
+mod past_aborts;
 mod pause;
 mod producer_ids;
 mod question;

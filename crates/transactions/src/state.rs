@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use shoal_base::{Account, Marker, PartitionId, ProducerEpoch, ProducerOwner, TopicId, mark, or_default};
 
 use crate::limits::{FEW_USUAL, LAST_EPOCH, MOST_ENDINGS, MOST_FORMER_COMMITS, MOST_PARTITIONS};
+use crate::past_aborts::PastAborts;
 use crate::{Description, Fingerprint, Flow, Phase, Refusal, Summary};
 
 pub type Partitions = BTreeSet<PartitionId>;
@@ -55,6 +56,8 @@ pub struct State {
     pub loss: Option<Loss>,
     /// The groups and mirrored topics of which the open transaction has offsets. Its commit waits for a cut of those.
     mirrored_offsets: BTreeSet<(String, TopicId)>,
+    /// Since cluster version 13.
+    past_aborts: PastAborts,
 }
 
 shoal_base::stored_form! {
@@ -78,6 +81,8 @@ shoal_base::stored_form! {
         loss: Option<Loss>,
         #[serde(deserialize_with = "or_default")]
         mirrored_offsets: BTreeSet<(String, TopicId)>,
+        #[serde(deserialize_with = "or_default")]
+        past_aborts: PastAborts,
     }
     without used_lately, is_unsure, unheard, may_be_outdated
 }
@@ -169,6 +174,7 @@ impl State {
             may_be_outdated: false,
             loss: None,
             mirrored_offsets: BTreeSet::new(),
+            past_aborts: PastAborts::default(),
         }
     }
 
@@ -260,7 +266,7 @@ impl State {
     pub fn bytes(&self) -> usize {
         let ending = self.endings.iter().map(|ending| 8 + ending.partitions.len()).sum::<usize>();
         let offsets = self.mirrored_offsets().map(|(group, _)| offsets_bytes(group)).sum::<usize>();
-        PARTITION_BYTES * (2 * self.open.len() + self.usual.len() + ending) + offsets
+        PARTITION_BYTES * (2 * self.open.len() + self.usual.len() + ending + self.past_aborts.len()) + offsets
     }
 
     pub fn init(
@@ -525,6 +531,19 @@ impl State {
             .iter()
             .filter(move |ending| ending.partitions.contains(&partition))
             .map(|ending| ending.marker)
+    }
+
+    /// The same, after a [reminder](Marker::reminder) of the last abort that it has confirmed.
+    pub fn markers_to_send(&self, partition: PartitionId) -> impl Iterator<Item = Marker> {
+        self.past_aborts.reminder(self.producer, partition).into_iter().chain(self.markers_for(partition))
+    }
+
+    /// To be called before the partition [confirms](Self::confirm) this number.
+    pub fn remember_aborts(&mut self, partition: PartitionId, number: u64) {
+        let is_due = |it: &Marker| !it.commits && it.number <= number && it.producer.id == self.producer.id;
+        if let Some(abort) = self.markers_for(partition).filter(is_due).last() {
+            self.past_aborts.add(partition, abort);
+        }
     }
 
     /// The partitions that have yet to confirm a marker with one of these numbers.

@@ -8,7 +8,7 @@ from support.rig import FAULT, case
 from support.transactions import begin, committed_values, producer
 
 
-@case(fails="consumer gets .*aborted")
+@case
 def forced_leader_commits_an_aborted_record(cluster):
     """A replica misses an abort, and is forced to lead. The producer's next transaction commits. In the control the replica stops after the abort."""
     cluster.grow(3), place(cluster, "u", [1, 2, 3])

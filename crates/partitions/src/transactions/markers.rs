@@ -99,7 +99,9 @@ pub(super) fn append_lacking(
     for &marker in markers {
         abort_if_copied(now, id, marker.producer.id, replicas)?;
         let transactions = replicas.leading(id)?.log.transactions();
-        if transactions.lacks(marker) {
+        if marker.is_reminder() {
+            abort_if_missed(now, id, marker, replicas)?;
+        } else if transactions.lacks(marker) {
             replicas.append_marker(now, id, marker, Waiter::NOBODY)?;
         } else {
             mark!("api: a marker comes again");
@@ -107,6 +109,33 @@ pub(super) fn append_lacking(
         }
     }
     Ok(())
+}
+
+/// What the producer has had open since before a leader was forced, which may have missed its marker.
+pub(super) fn open_at_override(
+    image: &Image,
+    id: PartitionId,
+    log: &Log,
+    producer: i64,
+) -> Option<ProducerEpoch> {
+    let open = log.transactions().open().get(&producer)?;
+    let is_older = image.election_history(id)?.has_override_after(log.epoch_at(open.first));
+    is_older.then_some(ProducerEpoch { id: producer, epoch: open.epoch })
+}
+
+fn abort_if_missed(
+    now: Now,
+    id: PartitionId,
+    reminder: Marker,
+    replicas: &mut Replicas,
+) -> Result<(), Refusal> {
+    let log = replicas.leading(id)?.log;
+    match open_at_override(replicas.image(), id, log, reminder.producer.id) {
+        Some(producer) if log.transactions().last_number(producer.id) < reminder.number => {
+            abort(now, id, producer, reminder.number, replicas)
+        }
+        _ => Ok(()),
+    }
 }
 
 /// A transaction that was open at its topic's promotion is not its producer's present one, and must not share that one's fate.

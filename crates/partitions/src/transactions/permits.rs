@@ -71,7 +71,10 @@ impl Permits {
         if leading.log.transactions().fences(producer) {
             return Err(Refusal::StaleProducerEpoch.into());
         }
-        if leading.log.transactions().is_open(producer) {
+        // After an override, what is open may be an aborted transaction, which only a permit can tell.
+        if leading.log.transactions().is_open(producer)
+            && markers::open_at_override(replicas.image(), id, leading.log, producer.id).is_none()
+        {
             return Ok(Some(write));
         }
         if let Some(parked) = self.parked.get_mut(&key) {
@@ -203,6 +206,11 @@ fn prepare(
     if number <= transactions.last_number(producer.id) {
         mark!("api: a permit comes after its transaction's marker");
         return Ok(false);
+    }
+    if markers::open_at_override(replicas.image(), id, replicas.leading(id)?.log, producer.id)
+        == Some(producer)
+    {
+        return Ok(true);
     }
     if transactions.open().contains_key(&producer.id)
         || transactions.may_have_forgotten(producer.id, number - 1)

@@ -268,7 +268,8 @@ impl Shard {
                 });
                 match permitted.map(|()| &self.entries[name.as_str()]) {
                     Ok(entry @ Entry { state, changed, synced, .. }) => {
-                        let (number, earlier) = (state.number() + 1, state.markers_for(partition).collect());
+                        let (number, earlier) =
+                            (state.number() + 1, state.markers_to_send(partition).collect());
                         let permit = match entry.was_added_once(partition) {
                             true if world.replicas.image().version >= Version::V13 => {
                                 Ruling::PermitOfOneAddition { number, earlier }
@@ -327,7 +328,16 @@ impl Shard {
 
     pub fn handle_marked(&mut self, world: &mut World, partition: PartitionId, marker: Marker) {
         if let Some(name) = self.by_producer.get(&marker.producer.id).cloned() {
-            self.visit(world, &name, |entry, _| entry.handle_marked(partition, marker.number));
+            // A group knows the transaction of each pending offset.
+            let image = world.replicas.image();
+            let may_miss_aborts = image.version >= Version::V13
+                && image.topic(partition.topic).is_some_and(|it| it.name != Topic::OF_GROUPS);
+            self.visit(world, &name, |entry, _| {
+                if may_miss_aborts {
+                    entry.state.remember_aborts(partition, marker.number);
+                }
+                entry.handle_marked(partition, marker.number)
+            });
         }
     }
 

@@ -1,5 +1,6 @@
 //! A coordinator's log has lost the end of a transaction, whose marker only some of its partitions have.
 
+use shoal_base::TransactionMessage::Marked;
 use shoal_base::{Marker, Version};
 use shoal_metadata::{ElectionHistory, Event};
 use shoal_replication::Waiter;
@@ -284,4 +285,32 @@ fn a_transaction_that_was_open_at_a_promotion_is_aborted_without_an_inquest() {
     assert_eq!(readable_in_the_end(&mut cluster)[0], (0, false));
     let listed = cluster.ask(cluster.led_by(cluster.home()), 0, &ListTransactionsRequest::default());
     assert!(listed.transaction_states.iter().all(|it| !it.transactional_id.starts_with("lost-producer-")));
+}
+
+/// The coordinator takes the first transaction's marker for confirmed, and the partition's log lacks it, as a forced leader's may.
+#[test]
+fn a_forced_leader_that_has_missed_an_end_commits_only_what_was_committed() {
+    for (commits, writes_again) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut cluster = cluster();
+        let (mut producer, id) = (Producer::new(&mut cluster, Explicit), partition(0));
+        producer.write(&mut cluster, 0).unwrap();
+        cluster.hand_over(id, None);
+        let coordinator = cluster.greet(0);
+        producer.send_end(&mut cluster, coordinator, commits);
+        let marker = Marker { producer: producer.me, number: 1, commits, coordinator_epoch: 0 };
+        let (now, confirmation) = (cluster.now, Marked { partition: id, marker });
+        cluster.brokers[1].replicas.handle().send_transaction(now, BrokerId(0), confirmation);
+        cluster.wait(100);
+
+        let mut history = ElectionHistory::default();
+        history.add_override(cluster.image.partition(id).unwrap().epoch.next(), 1);
+        cluster.commit([Record::ElectionHistoryChanged(id, Box::new(history))]);
+        cluster.hand_over(id, Some(0));
+        assert_eq!(cluster.readable(0), (0, true));
+        added(&cluster.ask(0, 3, &producer.adding(vec![0]))).unwrap();
+        let later = 2 * i32::from(writes_again);
+        (0..later).for_each(|_| producer.write_without_adding(&mut cluster, 0).unwrap());
+        producer.end(&mut cluster, true).unwrap();
+        assert_eq!(cluster.readable(0), (i32::from(commits) + later, false), "{commits} {writes_again}");
+    }
 }
