@@ -97,6 +97,21 @@ tests:
           - exp_labels: { job: shoal, severity: critical }
             exp_annotations: { summary: "No broker answers Prometheus, so no other alert can fire." }
 
+  - name: so is one whose brokers all leave the discovery, but not one that keeps a broker
+    interval: 1m
+    input_series:
+      - { series: 'up{job="shoal",instance="a"}', values: 1x2 stale }
+      - { series: 'shoal_build_info{job="shoal",instance="a"}', values: 1x2 stale }
+      - { series: 'up{job="well",instance="b"}', values: 1x2 0+0x20 }
+      - { series: 'up{job="well",instance="c"}', values: 1x23 }
+      - { series: 'shoal_build_info{job="well",instance="c"}', values: 1x23 }
+    alert_rule_test:
+      - eval_time: 20m
+        alertname: ShoalNotScraped
+        exp_alerts:
+          - exp_labels: { job: shoal, severity: critical }
+            exp_annotations: { summary: "No broker answers Prometheus, so no other alert can fire." }
+
   - name: a loss is told at once, and until it is acknowledged
     interval: 1m
     input_series:

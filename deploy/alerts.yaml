@@ -212,7 +212,7 @@ groups:
           summary: "The controller has changed {{ $value }} times in half an hour."
 
       - alert: ShoalNotScraped
-        expr: max by (job) (up) == 0 and on (job) max by (job) (max_over_time(shoal_build_info[1d]))
+        expr: max by (job) (max_over_time(shoal_build_info[1d])) unless on (job) up == 1
         for: 2m
         labels: { severity: critical }
         annotations:

@@ -1,13 +1,13 @@
 # init-beside-an-old-seed-ends-with-zero
 
-**Status:** open, not reproduced. **Kind:** B.
-
-**Feature:** admin. **Title:** `shoal init` can end with 0 though the cluster does not serve.
-
-**What is left:** With one seed of 0.4.0 among three, `shoal init` ends with 0, and the cluster does not serve. Found a cluster on one release.
-
-**Met:** in rare faults.
+**Status:** fixed. **Kind:** B.
 
 **Found by:** an independent check of 0.5.0, which compared the list of known issues with the journal and tried the commands.
 
-See [the check of 0.5.0](../check-of-0.5.0.md).
+**How it showed.** With one seed of 0.4.0 among three, `shoal init` ended with 0 and a warning. The old seed exits, and the others wait for it.
+
+**The cause.** The command passed over a seed that no longer answered, and only warned of one that did not serve after 10 s.
+
+**The fix.** It waits for every seed to serve, for as long as `--wait` says, and fails if one does not, or is silent for 10 s. The error says that the cluster is founded.
+
+**The test.** The case of this name.

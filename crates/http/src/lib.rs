@@ -33,7 +33,7 @@ use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use shoal_node::Policy;
-use shoal_status::{Roster, Sample};
+use shoal_status::{Freshness, Roster, Sample};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio::task::{LocalSet, spawn_local, yield_now};
@@ -63,7 +63,7 @@ pub fn start(
     config: Config,
     policy: Policy,
     most_agents: usize,
-    request_sample: impl Fn(Delivery) + Send + 'static,
+    request_sample: impl Fn(Freshness, Delivery) + Send + 'static,
 ) -> io::Result<()> {
     let runtime = start_runtime()?;
     config.tls.iter().filter(|_| config.brokers_take_tls).for_each(Tls::warn_unless_trusted);
@@ -71,7 +71,7 @@ pub fn start(
     let listener = runtime.block_on(async { tokio::net::TcpListener::from_std(config.listener) })?;
     let serve = async move || {
         let site = Rc::new(Site::new(
-            Box::new(request_sample),
+            Rc::new(request_sample),
             policy,
             most_agents,
             config.data_dir,

@@ -17,7 +17,7 @@ use serde_json::Value;
 use shoal_client::{BrokerId, Login, Security};
 use shoal_metadata::Operation;
 use shoal_node::Policy;
-use shoal_status::{Roster, Sample};
+use shoal_status::{Freshness, Roster, Sample};
 use tokio::sync::Semaphore;
 
 use crate::door::{Door, Visitor};
@@ -55,6 +55,8 @@ const FILES: &[(&str, &str, &str)] = &[
 
 pub struct Site {
     sampler: Rc<Sampler>,
+    /// Its samples are [`Freshness::Confirmed`].
+    confirming: Sampler,
     rosters: Rc<Rosters>,
     pub places: RefCell<Places>,
     data_dir: PathBuf,
@@ -68,15 +70,20 @@ pub struct Site {
 
 impl Site {
     pub fn new(
-        request_sample: Box<dyn Fn(Delivery)>,
+        request_sample: Rc<dyn Fn(Freshness, Delivery)>,
         policy: Policy,
         most_agents: usize,
         data_dir: PathBuf,
         tls: Option<Tls>,
         brokers_take_tls: bool,
     ) -> Self {
-        let sampler = Rc::new(Sampler::new(request_sample));
+        let [sampler, confirming] = [Freshness::AsKnown, Freshness::Confirmed].map(|freshness| {
+            let request = request_sample.clone();
+            Sampler::new(Box::new(move |delivery| request(freshness, delivery)))
+        });
+        let sampler = Rc::new(sampler);
         Self {
+            confirming,
             rosters: Rosters::new(sampler.clone()),
             sampler,
             places: RefCell::new(Places::new(most_agents)),
@@ -123,13 +130,7 @@ impl Site {
                 Some(why) => say(StatusCode::SERVICE_UNAVAILABLE, &why),
                 None => say(StatusCode::OK, "ready"),
             },
-            "/can-stop" => match snapshot.sample.obstacles_to_stopping() {
-                obstacles if !obstacles.is_empty() => {
-                    say(StatusCode::SERVICE_UNAVAILABLE, &obstacles.join("; "))
-                }
-                _ if snapshot.sample.is_in_maintenance() => say(StatusCode::OK, Sample::HAS_LEAVE),
-                _ => say(StatusCode::OK, "it can stop"),
-            },
+            "/can-stop" => self.can_stop(snapshot).await,
             "/metrics" => {
                 let certificate_expires = self.tls.as_ref().map(|tls| tls.served().expires);
                 respond(
@@ -144,6 +145,21 @@ impl Site {
                 )
             }
             _ => self.dashboard(&request, from, &snapshot).await,
+        }
+    }
+
+    /// A no may rest on old news, and a yes only on every decision from before the request.
+    async fn can_stop(&self, mut snapshot: Rc<Snapshot>) -> Response {
+        if snapshot.sample.obstacles_to_stopping().is_empty() {
+            let Some(confirmed) = self.confirming.take_next().await else {
+                return say(StatusCode::SERVICE_UNAVAILABLE, Sample::MAY_BE_STALE);
+            };
+            snapshot = confirmed;
+        }
+        match snapshot.sample.obstacles_to_stopping() {
+            obstacles if !obstacles.is_empty() => say(StatusCode::SERVICE_UNAVAILABLE, &obstacles.join("; ")),
+            _ if snapshot.sample.is_in_maintenance() => say(StatusCode::OK, Sample::HAS_LEAVE),
+            _ => say(StatusCode::OK, "it can stop"),
         }
     }
 

@@ -6,11 +6,13 @@ use std::time::Duration;
 
 use shoal_status::{Sample, Status};
 use tokio::sync::{Mutex, oneshot};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::Delivery;
 
 const FRESH_FOR: Duration = Duration::from_millis(500);
+/// However many call [`Sampler::take_next`].
+const BETWEEN_NEXT: Duration = Duration::from_millis(50);
 /// A control thread that takes longer is stuck.
 const SAMPLE_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -60,6 +62,20 @@ impl Sampler {
     /// The same, for those who need one that is younger than `age`.
     pub async fn take_within(&self, age: Duration) -> Option<Rc<Snapshot>> {
         timeout(SAMPLE_TIMEOUT, self.fresh(age)).await.ok()?
+    }
+
+    /// The same, for those who need one that was asked for after they came. Those who come together share it.
+    pub async fn take_next(&self) -> Option<Rc<Snapshot>> {
+        let came = Instant::now();
+        let next = async {
+            loop {
+                match self.fresh(BETWEEN_NEXT).await? {
+                    snapshot if came <= snapshot.asked_at => return Some(snapshot),
+                    _ => sleep(BETWEEN_NEXT).await,
+                }
+            }
+        };
+        timeout(SAMPLE_TIMEOUT, next).await.ok()?
     }
 
     async fn fresh(&self, age: Duration) -> Option<Rc<Snapshot>> {

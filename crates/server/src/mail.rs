@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use shoal_base::Moment;
 use shoal_node::{ConnectionId, ControlInput, DataInput, Parsed};
-use shoal_status::Sample;
+use shoal_status::{Freshness, Sample};
 
 use crate::Error;
 use crate::data::Reports;
@@ -18,7 +18,7 @@ pub enum ControlMail {
     Dial(SocketAddr),
     DialBulk(SocketAddr),
     /// From a [`Probe`](crate::Probe).
-    Sample(Delivery),
+    Sample(Freshness, Delivery),
     /// Clients are being served.
     Serving,
     /// The data thread has ended: because it was asked to, or because it could not start.

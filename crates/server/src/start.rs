@@ -199,9 +199,18 @@ pub fn run(mut config: Config, observe: impl FnOnce(Probe) -> io::Result<()>) ->
     let was_hidden = folder.watch(reactor.mailbox()).map_err(Error::System)?;
     observe(probe).map_err(Error::System)?;
     // The reason may be that the machine was put back to a snapshot, and its sync watermarks with it.
-    let outcome =
-        ControlLoop { plane, reactor, peers, signals, disk: metadata.clone(), data, mover, client_ports }
-            .run(hold_writes);
+    let outcome = ControlLoop {
+        plane,
+        reactor,
+        peers,
+        signals,
+        disk: metadata.clone(),
+        data,
+        mover,
+        client_ports,
+        samples: Default::default(),
+    }
+    .run(hold_writes);
     if outcome.is_ok() && was_hidden.load(Ordering::SeqCst) {
         return Err(Error::FolderHidden(config.data_dir));
     }

@@ -27,7 +27,9 @@ pub use mirrors::{Arrivals, MirroredTopic, Standstill, Standstills, Turnstile};
 pub use object_store::{ObjectStore, TimelineStatus};
 pub use question::{DID_NOTHING, IN_DOUBT_TAG, Question, UNKNOWN_QUESTION, UNLISTED_TAG};
 pub use roster::{Presence, Roster, RosterEntry};
-pub use sample::{Busiest, Debt, Floating, Load, Modes, Sample, Shedding, Throttling, TransactionTally};
+pub use sample::{
+    Busiest, Debt, Floating, Freshness, Load, Modes, Sample, Shedding, Throttling, TransactionTally,
+};
 pub use shoal_metadata::MIRROR_TAG;
 pub use status::{BrokerStatus, Finding, Happening, Health, ShownState, Status, Viewpoint};
 pub use topic_loads::{TopicLoad, TopicLoads, TopicTraffic};

@@ -11,6 +11,14 @@ use crate::{ShownState, Status, Traffic, Viewpoint};
 /// A leader keeps a follower that it has dropped for slowness out for up to 16 s.
 const TIME_TO_REJOIN: Duration = Duration::from_secs(20);
 
+/// How new a sample's metadata must be.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Freshness {
+    AsKnown,
+    /// It has every decision from before it was asked for, or else names no controller.
+    Confirmed,
+}
+
 #[derive(Default)]
 pub struct Sample {
     pub me: BrokerId,
@@ -196,9 +204,11 @@ impl Sample {
     pub fn obstacles_to_stopping(&self) -> Vec<String> {
         match self.is_informed() {
             true => self.image.obstacles_to_stopping(self.me, &self.quorum.voter_ids()).in_words(None),
-            false => vec!["its metadata may be out of date".to_owned()],
+            false => vec![Self::MAY_BE_STALE.to_owned()],
         }
     }
+
+    pub const MAY_BE_STALE: &str = "its metadata may be out of date";
 
     /// What `/can-stop` says in place of a plain yes, if the controller has given leave. The Helm chart's guard reads it.
     pub const HAS_LEAVE: &str = "it can stop, and is in maintenance";

@@ -9,9 +9,10 @@ import time
 import tomllib
 
 from confluent_kafka.admin import AdminClient, NewTopic
+from shoal_rig.codec import pack, string
 from support.commands import addresses, command_at, do, must, said, shoal, write_file
 from support.logins import lock
-from support.rig import FAULT, case
+from support.rig import FAULT, ask, case
 
 
 def topics_in_toml(names, configs=""):
@@ -165,3 +166,19 @@ def export_leaves_out_a_topic_while_a_broker_is_cut_off(cluster):
     exports = [subprocess.Popen(shoal(cluster, "export", *it), stdout=subprocess.PIPE, text=True) for it in orders]
     wrong = [it for it in exports if "[topics.new]" not in it.communicate(timeout=60)[0] and not it.returncode]
     return wrong and f"{len(wrong)} of 6 exports ended with 0, and lack a topic whose creation had been confirmed"
+
+
+@case(ci=True)
+def apply_leaves_a_quota_of_a_literal_star(cluster):
+    """A stock client sets a quota of the user `*`. It is exported and applied, and then left out. The control's user is `ann`."""
+    cluster.grow(1)
+    entity = pack("i", 1) + string("user") + string("*" if FAULT else "ann")
+    rate = pack("i", 1) + string("producer_byte_rate") + pack("d?", 1000, False)
+    assert ask(1, 49, 0, pack("i", 1) + entity + rate + b"\0").take("iih")[2] == 0
+    own = tomllib.loads(must(cluster, "export"))["quotas"]
+    default = '[[quotas]]\nuser = "*"\nproducer_byte_rate = 5000\n'
+    for text in must(cluster, "export"), default:
+        must(cluster, f"apply --yes {write_file(cluster, 'quotas.toml', text)}")
+        assert text == default or tomllib.loads(must(cluster, "export"))["quotas"] == own
+    left = tomllib.loads(must(cluster, "export"))["quotas"]
+    return left != tomllib.loads(default)["quotas"] and f"the file has only each user's default, and the cluster {left}"

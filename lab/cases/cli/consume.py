@@ -214,3 +214,15 @@ def consume_past_an_open_transaction_blames_copies(cluster):
     assert cluster.healthy()
     if len(done.stdout.split()) != 2 and "transaction" not in done.stderr:
         return f"on a healthy cluster it ended with {done.returncode}: {done.stderr.strip()}"
+
+
+@case(ci=True)
+def consume_passes_a_deleted_offset_in_silence(cluster):
+    """P78. The first five records are deleted, and `shoal consume` is asked for the third. The control deletes two."""
+    cluster.grow(3), cluster.create("t")
+    must(cluster, "produce t", "".join(f"{it}\n" for it in range(10)))
+    cluster.delete_records("t", 5 if FAULT else 2)
+    named, every = (cluster.cli(f"consume t {it} --from 2 -n 1") for it in ("-p 0", ""))
+    if named.stdout != "2\n" and (named.stdout or not named.returncode or "is deleted" not in named.stderr):
+        return f"with -p it printed {named.stdout!r}, and ended with {named.returncode}"
+    return every.stdout != "2\n" and "is deleted" not in every.stderr and f"it printed {every.stdout!r} without a word"

@@ -69,7 +69,7 @@ def helm_rollback_stops_brokers_that_were_not_drained(cluster):
         return f"Helm said '{done.stdout.strip()}', and left {api.replicas()} brokers: {cluster.cli('status').stdout.splitlines()[0]}"
 
 
-@case(fails="no alert fires")
+@case
 def no_alert_fires_when_every_pod_is_gone(cluster):
     """All brokers end, and leave Prometheus's discovery, as pods without an address do. In the control they stay listed."""
     cluster.grow(3)

@@ -26,7 +26,7 @@ def topic_replicas_pins_two_replicas_to_one_rack(cluster):
     )
 
 
-@case(fails="gave 200")
+@case(ci=True)
 def can_stop_page_says_yes_after_another_broker_has_stopped(cluster):
     """Prometheus scrapes broker 2. Broker 1 is stopped cleanly, and once it has exited, broker 2 is asked. The control has no scrape."""
     cluster.grow(3), cluster.create("t", "--partitions 6")

@@ -9,6 +9,7 @@ from shoal_rig.shell import until
 from support.batches import ONE
 from support.commands import cli_at, status
 from support.machines import found_by_names, name_hosts, start_with
+from support.paths import OF_VERSION_11
 from support.requests import new_producer, put
 from support.rig import FAULT, case, host, hundred_records, lost
 
@@ -46,6 +47,20 @@ def init_returns_before_brokers_serve(cluster):
     assert cluster.found().returncode == 0
     made = cli_at(cluster, 3, "topic create t --copies 3")
     return made.returncode != 0 and f"the next command fails: {made.stderr.strip()}"
+
+
+@case(ci=True)
+def init_beside_an_old_seed_ends_with_zero(cluster):
+    """The third seed is of 0.4.0, and cannot join the cluster that is founded. In the control it is of this release."""
+    cluster.size, new = 3, cluster.shoal
+    for broker in 1, 2, 3:
+        cluster.shoal = OF_VERSION_11 if FAULT and broker == 3 else new
+        cluster.harm(broker), cluster.start(broker)
+    cluster.shoal = new
+    done = cluster.found()
+    if done.returncode:
+        assert FAULT and f"{host(3)}:9093 no longer answers" in done.stderr, done.stderr
+    return not done.returncode and not cluster.healthy(10) and "it ended with 0, and the cluster does not serve"
 
 
 @case(ci=True)

@@ -211,7 +211,9 @@ impl ControlPlane {
                 self.stirred = true;
             }
             Letter::ReadIndex(ReadIndex { to, number, index, issued }) if to == self.me => {
-                self.outputs.push(ControlOutput::Data(ToData::ReadIndex { number, index, issued }));
+                if !self.own_reads.handle_answer(number, index) {
+                    self.outputs.push(ControlOutput::Data(ToData::ReadIndex { number, index, issued }));
+                }
             }
             Letter::ReadIndex(read_index) if read_index.to.address != self.me.address => {
                 self.post(read_index.to.address, &letter)

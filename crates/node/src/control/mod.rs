@@ -45,6 +45,7 @@ use self::forwarded_requests::ForwardedRequests;
 use self::hang_ups::HangUps;
 pub use self::inputs::ControlInput;
 use self::lifecycle::{Circumstances, Lifecycle};
+use self::read_indexes::OwnReads;
 use self::revocations::Revocations;
 use self::tickles::Tickles;
 use self::versions::VersionGate;
@@ -99,6 +100,7 @@ pub struct ControlPlane {
     refusals: refusals::RefusalReports,
     forwarded_requests: ForwardedRequests,
     revocations: Revocations,
+    own_reads: OwnReads,
     detour: Detour,
     backlog: Backlog<(Sender, Letter)>,
     clock: Clock,
@@ -152,6 +154,7 @@ impl ControlPlane {
             hang_ups: HangUps::default(),
             forwarded_requests: ForwardedRequests::default(),
             revocations: Revocations::default(),
+            own_reads: OwnReads::default(),
             detour: Detour::default(),
             backlog: Backlog::default(),
             clock: Clock::default(),
@@ -220,6 +223,18 @@ impl ControlPlane {
             floating: self.addresses.sample(),
             clock_ahead_ms: self.clock.ahead_ms(),
         }
+    }
+
+    /// Asks for a read index. Returns the number by which [`Self::has_read`] knows it. The question is not repeated.
+    pub fn begin_read(&mut self, now: Now) -> u64 {
+        let number = self.own_reads.next_number();
+        self.ask(now, Request::UrgentReadIndex(number));
+        number
+    }
+
+    /// Whether the image has every decision from before that read began.
+    pub fn has_read(&self, number: u64) -> bool {
+        self.own_reads.has_read(number, self.image().index)
     }
 
     /// See [`Membership::pongs`].

@@ -65,3 +65,33 @@ impl ReadIndexes {
             .collect()
     }
 }
+
+/// The read indexes that the control plane asks for itself. The data plane's numbers are all lower.
+#[derive(Default)]
+pub struct OwnReads {
+    asked: u64,
+    /// The number and the index of the last answer.
+    answered: (u64, u64),
+}
+
+impl OwnReads {
+    const FIRST: u64 = 1 << 63;
+
+    pub fn next_number(&mut self) -> u64 {
+        self.asked += 1;
+        Self::FIRST + self.asked
+    }
+
+    /// Returns whether the answer was ours.
+    pub fn handle_answer(&mut self, number: u64, index: u64) -> bool {
+        let is_ours = number >= Self::FIRST;
+        if is_ours {
+            self.answered = self.answered.max((number, index));
+        }
+        is_ours
+    }
+
+    pub fn has_read(&self, number: u64, image_index: u64) -> bool {
+        number <= self.answered.0 && self.answered.1 <= image_index
+    }
+}

@@ -9,6 +9,7 @@ mod peer_acceptor;
 mod peers;
 mod probes;
 mod reception;
+mod samples;
 #[cfg(test)]
 pub mod tests;
 
@@ -20,11 +21,13 @@ use shoal_base::{Moment, earliest};
 use shoal_disk::Disk;
 use shoal_node::quorum::Report;
 use shoal_node::{ControlInput, ControlOutput, ControlPlane, DataInput, Policy};
+use shoal_status::Freshness;
 use signal_hook_mio::v1_0::Signals;
 
 pub use self::operators::{Console, NoReport};
 pub use self::peers::{PeerPort, Peers};
 pub use self::reception::{Openness, Reception};
+use self::samples::ConfirmedSamples;
 use crate::clock::Stopwatch;
 use crate::events::{Mailbox, Reactor, Source};
 use crate::floating::{self, Mover, tickle};
@@ -50,8 +53,8 @@ pub struct Probe {
 
 impl Probe {
     /// Returns at once. `deliver` runs on the control thread, and must only pass the sample on.
-    pub fn request(&self, deliver: Delivery) {
-        self.control.send(ControlMail::Sample(deliver));
+    pub fn request(&self, freshness: Freshness, deliver: Delivery) {
+        self.control.send(ControlMail::Sample(freshness, deliver));
     }
 }
 
@@ -66,6 +69,7 @@ pub struct ControlLoop {
     pub mover: Option<Mover>,
     /// Where it takes clients.
     pub client_ports: Vec<SocketAddr>,
+    pub samples: ConfirmedSamples,
 }
 
 impl ControlLoop {
@@ -93,6 +97,7 @@ impl ControlLoop {
             }
             inputs.drain(..).for_each(|input| self.plane.handle(now, input));
             self.plane.poll(now, &mut outputs);
+            self.samples.deliver_due(now.at, &self.plane);
             // The patience of a dial or a knock must not be used up by the turn that asked for it.
             let now = clock::now();
             for output in outputs.drain(..) {
@@ -157,8 +162,12 @@ impl ControlLoop {
                 self.wind_down();
                 return result.map_err(Error::Fatal);
             }
-            deadline =
-                earliest([self.plane.deadline(), self.peers.deadline(), self.peers.reception.deadline()]);
+            deadline = earliest([
+                self.plane.deadline(),
+                self.peers.deadline(),
+                self.peers.reception.deadline(),
+                self.samples.deadline(),
+            ]);
         }
     }
 
@@ -183,7 +192,10 @@ impl ControlLoop {
                 ControlMail::Input(input) => inputs.push(input),
                 ControlMail::Dial(to) => self.peers.dial_link(now, to),
                 ControlMail::DialBulk(to) => self.peers.dial_bulk(now, to),
-                ControlMail::Sample(deliver) => deliver(self.plane.sample(now)),
+                ControlMail::Sample(Freshness::AsKnown, deliver) => deliver(self.plane.sample(now)),
+                ControlMail::Sample(Freshness::Confirmed, deliver) => {
+                    self.samples.add(clock::now(), &mut self.plane, deliver)
+                }
                 ControlMail::Serving => self.peers.reception.handle_serving(),
                 ControlMail::DataEnded(result) => data_ended = result.map(|()| true)?,
             }

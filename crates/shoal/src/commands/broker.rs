@@ -274,9 +274,11 @@ fn serve(args: Args, log: &Log) -> anyhow::Result<()> {
         }),
     };
     let observe = |probe: Probe| match http {
-        Some(http) => shoal_http::start(http, probe.policy.clone(), probe.most_agents, move |delivery| {
-            probe.request(delivery)
-        }),
+        Some(http) => {
+            shoal_http::start(http, probe.policy.clone(), probe.most_agents, move |freshness, delivery| {
+                probe.request(freshness, delivery)
+            })
+        }
         None => Ok(()),
     };
     let outcome = shoal_server::run(config, observe);

@@ -103,7 +103,13 @@ pub fn run(
         }
         for (at, Range { start, end }) in ranges {
             let first = match from {
-                Position::At(offset) => offset.max(start),
+                Position::At(offset) if offset < start => {
+                    let deleted = format!("offset {offset} of partition {at} is deleted, and its first is {start}");
+                    ensure!(partition.is_none(), "{deleted}; give that, or --from start");
+                    eprintln!("{deleted}");
+                    start
+                }
+                Position::At(offset) => offset,
                 Position::Start => start,
                 _ if looked_up.contains_key(&at) => looked_up[&at],
                 _ if end == UNKNOWN => bail!(lacks_end(&name)),

@@ -3,12 +3,14 @@
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use shoal_server::next_step_of_init;
+use anyhow::{Context, ensure};
+use shoal_metadata::Endpoint;
+use shoal_server::{NoReport, next_step_of_init};
 
 use super::seeds::{ASK_EVERY, Outcome, Seeds};
 use crate::print;
 
-/// The cluster is founded by then, so a broker that takes longer is no failure of this command.
+/// A founded broker gets at least so long, whatever `--wait` says. One that is silent for so long has ended.
 const TIME_TO_SERVE: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
@@ -24,7 +26,7 @@ pub struct Args {
 pub fn run(Args { seeds }: Args) -> anyhow::Result<()> {
     let Outcome { cluster, has_instructed } = seeds.lead(next_step_of_init)?;
     if has_instructed {
-        await_service(&seeds)?;
+        await_service(&seeds).with_context(|| format!("cluster {cluster} is founded, but not ready"))?;
     }
     print::line(match has_instructed {
         true => format!("Founded cluster {cluster}."),
@@ -32,15 +34,30 @@ pub fn run(Args { seeds }: Args) -> anyhow::Result<()> {
     })
 }
 
-/// So that a script's next command finds the brokers ready.
+/// So that a script's next command finds the brokers ready. All of them have answered before the founding.
 fn await_service(seeds: &Seeds) -> anyhow::Result<()> {
-    let (console, give_up) = (seeds.console()?, Instant::now() + TIME_TO_SERVE);
-    while let Some(starting) = seeds.ask_all(&console).into_iter().flatten().find(|it| it.is_starting) {
-        if Instant::now() >= give_up {
-            eprintln!("warning: broker {} serves no clients yet; see `shoal status`", starting.run.id);
-            break;
+    let (console, give_up) = (seeds.console()?, Instant::now() + seeds.patience().max(TIME_TO_SERVE));
+    let mut silent_since = None;
+    loop {
+        let reports = seeds.ask_all(&console);
+        if let Some(Err(NoReport::Absent(why) | NoReport::Rejected(why))) =
+            reports.iter().find(|it| it.is_err())
+        {
+            let Endpoint { host, port } = &seeds.join[reports.iter().take_while(|it| it.is_ok()).count()];
+            ensure!(
+                silent_since.get_or_insert_with(Instant::now).elapsed() < TIME_TO_SERVE,
+                "{host}:{port} no longer answers ({why}); read its log, since a broker of an older release exits"
+            );
+        } else if let Some(starting) = reports.iter().flatten().find(|it| it.is_starting) {
+            silent_since = None;
+            ensure!(
+                Instant::now() < give_up,
+                "broker {} serves no clients; see `shoal status`",
+                starting.run.id
+            );
+        } else {
+            return Ok(());
         }
         sleep(ASK_EVERY);
     }
-    Ok(())
 }

@@ -22,6 +22,8 @@ Examples:
 
 /// On the command line, this stands for Kafka's default entity.
 const EACH: &str = "*";
+/// Before a name that is [`EACH`] itself, or that would be read as such a one.
+const ESCAPE: char = '\\';
 const USER: &str = "user";
 const CLIENT_ID: &str = "client-id";
 const PRODUCE: &str = "producer_byte_rate";
@@ -50,7 +52,7 @@ pub enum Action {
 #[derive(clap::Args)]
 #[group(required = true, multiple = true)]
 pub struct Entity {
-    /// A user, or * for each user without a quota of its own
+    /// A user, or * for each user without a quota of its own; the name * itself is \*
     #[arg(long, value_name = "NAME")]
     for_user: Option<String>,
     /// A client id, or * for each client id without a quota of its own
@@ -92,8 +94,8 @@ impl Quota {
 impl From<(QuotaEntity, shoal_metadata::Rates)> for Quota {
     fn from((QuotaEntity { user, client_id }, rates): (QuotaEntity, shoal_metadata::Rates)) -> Self {
         let name = |name| match name {
-            EntityName::Named(name) => Some(name),
-            EntityName::Default => Some(EACH.to_owned()),
+            EntityName::Named(name) => Some(written(Some(&name))),
+            EntityName::Default => Some(written(None)),
             EntityName::Absent => None,
         };
         let [producer_byte_rate, consumer_byte_rate] = rates.map(|it| it.map(NonZero::get));
@@ -115,6 +117,22 @@ pub async fn replace(client: &Client, quota: &Quota) -> shoal_client::Result<()>
         .map(|(key, rate)| op(key).with_value(rate.unwrap_or(0) as f64).with_remove(rate.is_none()));
     alter(client, Entity { for_user: quota.user.clone(), for_client: quota.client_id.clone() }, ops.into())
         .await
+}
+
+/// How commands and files write a name, or the default entity.
+fn written(name: Option<&str>) -> String {
+    match name {
+        Some(name) if name.trim_start_matches(ESCAPE) == EACH => format!("{ESCAPE}{name}"),
+        name => name.unwrap_or(EACH).to_owned(),
+    }
+}
+
+/// The inverse of [`written`].
+fn meant(written: &str) -> Option<&str> {
+    match written.trim_start_matches(ESCAPE) {
+        EACH => written.strip_prefix(ESCAPE),
+        _ => Some(written),
+    }
 }
 
 fn op(key: &'static str) -> OpData {
@@ -165,7 +183,7 @@ async fn quotas(client: &Client) -> shoal_client::Result<Vec<Quota>> {
 fn quota(entry: &describe_client_quotas_response::EntryData) -> Quota {
     let name = |kind| {
         let part = entry.entity.iter().find(|part| part.entity_type.as_str() == kind)?;
-        Some(part.entity_name.as_deref().unwrap_or(EACH).to_owned())
+        Some(written(part.entity_name.as_deref()))
     };
     let rate = |key| entry.values.iter().find(|it| it.key.as_str() == key).map(|it| it.value as u64);
     Quota {
@@ -179,7 +197,7 @@ fn quota(entry: &describe_client_quotas_response::EntryData) -> Quota {
 async fn alter(client: &Client, entity: Entity, ops: Vec<OpData>) -> shoal_client::Result<()> {
     let parts =
         [(USER, entity.for_user), (CLIENT_ID, entity.for_client)].into_iter().filter_map(|(kind, name)| {
-            let name = Some(name?).filter(|name| name != EACH);
+            let name = meant(&name?).map(str::to_owned);
             Some(EntityData::default().with_entity_type(kind.into()).with_entity_name(name.map(Into::into)))
         });
     let entry = EntryData::default().with_entity(parts.collect()).with_ops(ops);

@@ -20,7 +20,7 @@ pub struct Seeds {
     /// The brokers' peer addresses, as in their own --join
     #[arg(long, env = "SHOAL_JOIN", value_name = "HOST:PORT,...", required = true)]
     #[arg(value_delimiter = ',', value_parser = endpoint)]
-    join: Vec<Endpoint>,
+    pub join: Vec<Endpoint>,
     /// Give up after this long
     #[arg(long, value_name = "SECONDS", default_value_t = 300)]
     wait: u32,
@@ -46,6 +46,10 @@ impl Seeds {
             peer_authorities: None,
         });
         Ok(Console::new(secret(), tls)?)
+    }
+
+    pub fn patience(&self) -> Duration {
+        Duration::from_secs(self.wait.into())
     }
 
     /// The answers are in the order of --join.
@@ -87,7 +91,7 @@ impl Seeds {
                     format!("broker {} has been told, and may yet act on it", run.id)
                 }
             };
-            if began.elapsed() >= SILENT_FOR.max(Duration::from_secs(self.wait.into())) {
+            if began.elapsed() >= SILENT_FOR.max(self.patience()) {
                 bail!("{awaited}");
             }
             if began.elapsed() >= SILENT_FOR && awaited != said {
