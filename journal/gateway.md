@@ -9,7 +9,7 @@ and on crowded cores even its own cases lost up to 43 confirmed records. A send 
 
 The code is in `api/src/gateway`, and works from cluster version 13.
 
-- **Metadata in version 6** names one *gateway* as every partition's leader, unless the connection has greeted as KafkaJS does not. It is one of the true leaders of the topics, by a hash of the client's address and id. So a topic with one leader costs no hop.
+- **Metadata in version 6** names one *gateway* as every partition's leader, unless the connection has greeted as KafkaJS does not. It is one of all the listed brokers, by a hash of the client's address and id.
 - **Any broker passes on** Produce, Fetch, ListOffsets and DeleteRecords in the versions of KafkaJS and of Kafka 2.0. The gateway is also told who was shown it, and serves such a client in any older version.
 - **A tunnel** stands for one client's connection at one leader. There it is a connection like any other, with the client's user and address, so the same handlers judge it.
 - **A leader that cannot take a write ends the tunnel** and says how many requests it began. The gateway sends the rest to whoever leads by then, in order. A batch whose fate is unknown is repeated only if it has a sequence.
@@ -23,10 +23,24 @@ The code is in `api/src/gateway`, and works from cluster version 13.
 | Show only producers a gateway | A consumer's first Metadata request is the same, and each later one goes to a broker picked by chance. |
 | Send consumers on with `preferred_read_replica` | KafkaJS [keeps a dead one for five minutes](bugs/killed-follower-strands-kafkajs.md). |
 | Each broker names itself | Every client would stay at its first seed. |
-| A gateway chosen among all brokers | It changes less often, but a topic of one partition would pay the hop too. |
 | A TCP connection for each tunnel | It would have the scheduler and flow control for nothing, but needs a new kind of connection in the server and the simulator. It is the next step if the links prove too narrow. |
 | Pass a write on as Kafka's bytes | The leader would decompress it on its data thread. The gateway sends what its check has found instead. |
 | Charge the producer's quota at the leader | A tenant's held writes would fill the window that all share. |
+
+## A gateway that stays
+
+At first the gateway was one of the true leaders of the client's topics, so that a topic with one leader cost no hop. That was a wrong guess: it changed with every move of leaders and every new topic, while the old one served on.
+A consumer then [fetched the same offsets from both](bugs/two-gateways-deliver-a-record-twice.md), and got 31 of 492 records twice, and [a call could straddle both](bugs/send-to-two-topics-straddles-two-gateways.md). Chosen among all brokers, it passes both cases.
+
+That first broke `kafkajs-is-shut-out-without-a-controller`: without a controller nobody is fenced, and the choice fell on a silent broker. A broker that has lost peers in that state now names only one that it hears.
+It also showed that several cases struck at broker 1 while their client's gateway was broker 3. They now choose their client id. Two that are expected to fail needed a change of gateway, and get that from a broker's return, where they had moved a leader.
+
+| Option that lost, on reading | Why |
+|---|---|
+| A former gateway answers a waiting fetch without records | It misses a slow consumer. The new gateway's fetcher polls while the old one's batch is worked on, and its last answer repeats that batch's end. |
+| A former gateway refuses, or hangs up | KafkaJS rebalances its group, or stops all its fetchers twice. |
+| A choice among preferred leaders, or among replicas | Reassignments and new topics would still change it. With several leaders most records pay the hop anyway. |
+| One made-up broker id for whichever broker is the gateway | KafkaJS would have one fetcher, and repeat all of a send. But it keeps one object for all ids at its seed's address, and would confirm a send of which it has sent nothing. |
 
 ## Wrong guesses
 
@@ -40,7 +54,7 @@ The code is in `api/src/gateway`, and works from cluster version 13.
 
 ## What it costs
 
-- Most of KafkaJS's records cross one more link. Between brokers that share no partition, or whose link is congested, the control planes carry them.
+- Most of KafkaJS's records cross one more link, even those of a topic with one partition. Between brokers that share no partition, or whose link is congested, the control planes carry them.
 - `producer_byte_rate` counts at the gateway, so one producer gets the quota once, and not once for each leader.
 - A producer without idempotence repeats its whole send if one leader dies with a part of it, and so stores more twice. It no longer fails.
 - An idempotent producer has one request in flight in all, where it had one for each broker.
@@ -54,4 +68,4 @@ A leader that has forgotten a producer takes a repeated batch as proof that its 
 
 Neither the hop nor a wide consumer has been timed, and no run on real processes had more than six brokers. A write of another client pays for two more look-ups of its connection.
 
-[A call to several topics can straddle two gateways](bugs/send-to-two-topics-straddles-two-gateways.md). When an answer is lost, [records can be stored twice](bugs/concurrent-kafkajs-stores-twice.md).
+[A call to several topics can straddle two gateways](bugs/send-straddles-a-gateway-that-returns.md) when a broker returns. When an answer is lost, [records can be stored twice](bugs/concurrent-kafkajs-stores-twice.md).

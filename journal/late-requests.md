@@ -49,9 +49,9 @@ If one was, a request that ends this silence and has been overtaken in it is ref
 |---|---|
 | Count the kernel's segments when the request comes | Delayed acknowledgements make the count wrong by two, which is the whole signal. |
 | Let the kernel close the connection after one lost probe | Every lost packet would cost an innocent client its connection. |
-| Watch every connection from its start | Each idle producer would cost a packet a second. So the first admin request of a connection is not covered. |
+| Watch every connection from its start | Each idle producer would cost a packet a second. Only librdkafka's are watched so, until they produce, fetch or join a group. |
 
-A broker watches up to 256 connections, and can miss an outage of under 1.75 s.
+A broker watches up to 256 connections of each sort, and can miss an outage of under 1.75 s.
 
 ## What it costs
 

@@ -3,7 +3,7 @@
 Each has a file that tells how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. A bug's kind is (A) lost data, (B) a wrong answer,
 (C) a crash or hang, (D) a security hole, or (E) another broken promise. What is left of each is under [Known issues](../../docs/known-issues.md).
 
-## Fixed (856)
+## Fixed (870)
 
 - **Lost data:** [a-seed-outvotes-a-survivor](a-seed-outvotes-a-survivor.md), [abandoned-request](abandoned-request.md),
   [another-kafka-brokers-retention-empties-the-copy](another-kafka-brokers-retention-empties-the-copy.md),
@@ -138,7 +138,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [scrub-and-move-read-only-the-cache](scrub-and-move-read-only-the-cache.md), [seal-can-be-forged](seal-can-be-forged.md),
   [seal-of-a-known-file-can-be-forged](seal-of-a-known-file-can-be-forged.md), [second-mirror-compacts-a-copy](second-mirror-compacts-a-copy.md),
   [send-after-a-refusal-commits-half-a-transaction](send-after-a-refusal-commits-half-a-transaction.md),
-  [set-aside-stops-at-damage](set-aside-stops-at-damage.md),
+  [send-to-two-topics-straddles-two-gateways](send-to-two-topics-straddles-two-gateways.md), [set-aside-stops-at-damage](set-aside-stops-at-damage.md),
   [share-group-skips-new-records-of-a-tiered-topic](share-group-skips-new-records-of-a-tiered-topic.md), [short-disk-forgets-it](short-disk-forgets-it.md),
   [short-retention-is-held-behind-a-read](short-retention-is-held-behind-a-read.md),
   [single-copy-deletes-input-whose-output-it-lacks](single-copy-deletes-input-whose-output-it-lacks.md), [single-copy-unmounted](single-copy-unmounted.md),
@@ -175,16 +175,19 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [adoption-after-a-purge-revives-aborted-records](adoption-after-a-purge-revives-aborted-records.md),
   [alarm-before-the-next-read](alarm-before-the-next-read.md),
   [another-brokers-fast-clock-refuses-certificates](another-brokers-fast-clock-refuses-certificates.md),
+  [apply-leaves-a-quota-of-a-literal-star](apply-leaves-a-quota-of-a-literal-star.md),
   [backup-amid-a-move-raises-the-replication-factor](backup-amid-a-move-raises-the-replication-factor.md),
   [backup-of-a-standby-hides-its-flaw](backup-of-a-standby-hides-its-flaw.md),
   [backup-of-a-standby-may-tear-a-transaction](backup-of-a-standby-may-tear-a-transaction.md),
   [backup-of-an-unsure-standby-only-warns](backup-of-an-unsure-standby-only-warns.md), [bad-certificate-yet-healthy](bad-certificate-yet-healthy.md),
+  [can-stop-page-says-yes-after-another-broker-has-stopped](can-stop-page-says-yes-after-another-broker-has-stopped.md),
   [cancel-keeps-a-copy](cancel-keeps-a-copy.md), [clone-at-the-same-addresses-uploads-at-first](clone-at-the-same-addresses-uploads-at-first.md),
   [clone-uploads-into-productions-store](clone-uploads-into-productions-store.md), [closed-pipe-hides-a-failing-status](closed-pipe-hides-a-failing-status.md),
   [closed-source-commits-a-transactions-offsets](closed-source-commits-a-transactions-offsets.md),
   [committed-transaction-is-called-fenced-after-a-failover](committed-transaction-is-called-fenced-after-a-failover.md),
   [compact-and-delete](compact-and-delete.md), [compacted-value-returns](compacted-value-returns.md),
-  [compressible-backfill-refused](compressible-backfill-refused.md), [consume-skips-partitions](consume-skips-partitions.md),
+  [compressible-backfill-refused](compressible-backfill-refused.md),
+  [consume-passes-a-deleted-offset-in-silence](consume-passes-a-deleted-offset-in-silence.md), [consume-skips-partitions](consume-skips-partitions.md),
   [consume-stale-end](consume-stale-end.md), [consumer-at-the-end-is-called-stuck](consumer-at-the-end-is-called-stuck.md),
   [controller-that-commits-nothing-is-healthy](controller-that-commits-nothing-is-healthy.md),
   [coordinator-has-not-heard-of-a-closing](coordinator-has-not-heard-of-a-closing.md),
@@ -194,7 +197,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [dead-letter-is-dated-by-one-clock](dead-letter-is-dated-by-one-clock.md), [delete-all-at-old-leader](delete-all-at-old-leader.md),
   [deleted-acls-misreported](deleted-acls-misreported.md), [deleted-commits-stay-in-the-copy](deleted-commits-stay-in-the-copy.md),
   [deleted-promoted-topic-comes-back](deleted-promoted-topic-comes-back.md),
-  [deleted-records-return-after-two-overrides](deleted-records-return-after-two-overrides.md), [deleted-yet-confirmed](deleted-yet-confirmed.md),
+  [deleted-records-return-after-two-overrides](deleted-records-return-after-two-overrides.md),
+  [deleted-topic-rewinds-groups-of-later-topics](deleted-topic-rewinds-groups-of-later-topics.md), [deleted-yet-confirmed](deleted-yet-confirmed.md),
   [deletion-that-no-replica-reports-is-forgotten](deletion-that-no-replica-reports-is-forgotten.md),
   [deposed-leader-answers-a-session-with-no-news](deposed-leader-answers-a-session-with-no-news.md),
   [deposed-leader-describes-no-transaction](deposed-leader-describes-no-transaction.md), [deposed-leader-knows-no-epoch](deposed-leader-knows-no-epoch.md),
@@ -215,7 +219,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [follow-from-too-early](follow-from-too-early.md), [follow-new-partition](follow-new-partition.md),
   [follower-keeps-a-commit-that-it-has-cut-off](follower-keeps-a-commit-that-it-has-cut-off.md),
   [follower-that-leads-strands-consumers](follower-that-leads-strands-consumers.md), [force-acts-on-old-risk](force-acts-on-old-risk.md),
-  [force-understates-loss](force-understates-loss.md), [forced-promotion-serves-half-a-transaction](forced-promotion-serves-half-a-transaction.md),
+  [force-understates-loss](force-understates-loss.md), [forced-leader-commits-an-aborted-record](forced-leader-commits-an-aborted-record.md),
+  [forced-promotion-serves-half-a-transaction](forced-promotion-serves-half-a-transaction.md),
   [forced-tier-tells-a-wrong-end-of-the-sources-epoch](forced-tier-tells-a-wrong-end-of-the-sources-epoch.md),
   [gateway-page-passes-for-an-empty-store](gateway-page-passes-for-an-empty-store.md), [given-up-record-returns](given-up-record-returns.md),
   [given-up-transaction-state](given-up-transaction-state.md), [given-up-twin-is-served-for-a-lost-object](given-up-twin-is-served-for-a-lost-object.md),
@@ -224,9 +229,12 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [groups-vanish-while-moving](groups-vanish-while-moving.md), [growth-of-two-topics-is-called-invalid](growth-of-two-topics-is-called-invalid.md),
   [half-keyed-kafkajs-stores-twice](half-keyed-kafkajs-stores-twice.md), [healthy-while-no-write-is-taken](healthy-while-no-write-is-taken.md),
   [held-commit-drops-a-later-transactions-offsets](held-commit-drops-a-later-transactions-offsets.md), [hidden-topic-expels](hidden-topic-expels.md),
-  [idle-share-group-skips-new-records](idle-share-group-skips-new-records.md), [inquest-decides-on-a-guess](inquest-decides-on-a-guess.md),
+  [idle-share-group-skips-new-records](idle-share-group-skips-new-records.md),
+  [init-beside-an-old-seed-ends-with-zero](init-beside-an-old-seed-ends-with-zero.md), [inquest-decides-on-a-guess](inquest-decides-on-a-guess.md),
   [joins-another-cluster](joins-another-cluster.md), [json-mangles-bytes](json-mangles-bytes.md),
   [kafka-go-lists-some-groups-without-an-error](kafka-go-lists-some-groups-without-an-error.md),
+  [kafka-python-describes-a-topic-without-its-configs](kafka-python-describes-a-topic-without-its-configs.md),
+  [kafka-python-lists-no-groups-of-a-broker-that-is-back](kafka-python-lists-no-groups-of-a-broker-that-is-back.md),
   [kafkas-older-markers-are-tied-by-clocks](kafkas-older-markers-are-tied-by-clocks.md),
   [lag-leaves-out-an-added-partition](lag-leaves-out-an-added-partition.md),
   [lagging-follower-of-kafka-loses-a-confirmed-offset](lagging-follower-of-kafka-loses-a-confirmed-offset.md),
@@ -238,6 +246,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [late-offsets-undo-later-ones-of-their-transaction](late-offsets-undo-later-ones-of-their-transaction.md),
   [late-writes-outlast-their-leader](late-writes-outlast-their-leader.md),
   [leader-without-the-listener-is-described](leader-without-the-listener-is-described.md), [lease-outlasts-a-suspension](lease-outlasts-a-suspension.md),
+  [librdkafka-lists-some-groups-without-an-error](librdkafka-lists-some-groups-without-an-error.md),
   [librdkafkas-aborted-write-joins-the-next-transaction](librdkafkas-aborted-write-joins-the-next-transaction.md), [long-key-refused](long-key-refused.md),
   [loss-alarm-comes-after-the-disk-is-well](loss-alarm-comes-after-the-disk-is-well.md),
   [losses-read-calls-sound-records-damaged](losses-read-calls-sound-records-damaged.md), [lost-assignment](lost-assignment.md),
@@ -253,7 +262,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [new-coordinator-calls-an-open-transaction-committed](new-coordinator-calls-an-open-transaction-committed.md),
   [new-coordinator-lets-an-aborted-write-in](new-coordinator-lets-an-aborted-write-in.md), [new-disk-false-alarm](new-disk-false-alarm.md),
   [new-term-forgets-the-connection-that-kafkajs-has-left](new-term-forgets-the-connection-that-kafkajs-has-left.md),
-  [new-topic-inherits-forgotten-offsets](new-topic-inherits-forgotten-offsets.md), [no-such-group](no-such-group.md),
+  [new-topic-inherits-forgotten-offsets](new-topic-inherits-forgotten-offsets.md),
+  [no-alert-fires-when-every-pod-is-gone](no-alert-fires-when-every-pod-is-gone.md), [no-such-group](no-such-group.md),
   [offset-of-old-topic](offset-of-old-topic.md), [old-disk-forgets-its-promise](old-disk-forgets-its-promise.md),
   [old-folder-restamped](old-folder-restamped.md), [old-metadata-serves-deleted-records-from-the-store](old-metadata-serves-deleted-records-from-the-store.md),
   [old-restore-drops-the-added-markers](old-restore-drops-the-added-markers.md), [old-standby-backed-up-in-silence](old-standby-backed-up-in-silence.md),
@@ -295,7 +305,10 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [steady-producers-of-the-brief-are-refused](steady-producers-of-the-brief-are-refused.md),
   [step-back-sends-a-group-to-the-start](step-back-sends-a-group-to-the-start.md),
   [stock-list-misses-groups-in-a-clean-restart](stock-list-misses-groups-in-a-clean-restart.md),
+  [timed-out-commit-of-librdkafka-undoes-a-later-one](timed-out-commit-of-librdkafka-undoes-a-later-one.md),
+  [transaction-without-keys-commits-records-twice](transaction-without-keys-commits-records-twice.md),
   [trimmed-standby-tells-a-wrong-end-of-the-sources-epoch](trimmed-standby-tells-a-wrong-end-of-the-sources-epoch.md),
+  [two-gateways-deliver-a-record-twice](two-gateways-deliver-a-record-twice.md),
   [two-minutes-are-promised-for-an-old-broker](two-minutes-are-promised-for-an-old-broker.md), [two-survivors-take-over](two-survivors-take-over.md),
   [unawaited-write-dropped](unawaited-write-dropped.md), [uncertain-alarm-is-false](uncertain-alarm-is-false.md),
   [unerased-seconds-is-zero-during-a-start](unerased-seconds-is-zero-during-a-start.md),
@@ -587,7 +600,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [refused-voter-cannot-stand-in](refused-voter-cannot-stand-in.md), [two-of-three-return-in-vain](two-of-three-return-in-vain.md),
   [wiped-plus-dead-stops](wiped-plus-dead-stops.md).
 
-## There was no time for these (73)
+## There was no time for these (63)
 
 - **Lost data:** [backup-prunes-the-commits-that-its-cluster-has-lost](backup-prunes-the-commits-that-its-cluster-has-lost.md),
   [claim-accepts-a-garbled-copy](claim-accepts-a-garbled-copy.md),
@@ -598,25 +611,15 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [new-super-user-takes-old-topics-for-new](new-super-user-takes-old-topics-for-new.md),
   [position-without-an-epoch-skips-new-records](position-without-an-epoch-skips-new-records.md),
   [reverted-machine-stays-trusted](reverted-machine-stays-trusted.md), [rollback-unseen](rollback-unseen.md),
-  [send-to-two-topics-straddles-two-gateways](send-to-two-topics-straddles-two-gateways.md),
+  [send-straddles-a-gateway-that-returns](send-straddles-a-gateway-that-returns.md),
   [standbys-backup-vouches-for-a-reopened-topic](standbys-backup-vouches-for-a-reopened-topic.md),
   [stock-client-repeats-a-deletion-unnoticed](stock-client-repeats-a-deletion-unnoticed.md),
   [store-on-record-is-removed-all-the-same](store-on-record-is-removed-all-the-same.md), [unseen-damage-is-a-second-disk](unseen-damage-is-a-second-disk.md),
   [voters-go-back-beside-one-dead-machine](voters-go-back-beside-one-dead-machine.md).
-- **Wrong answers:** [can-stop-page-says-yes-after-another-broker-has-stopped](can-stop-page-says-yes-after-another-broker-has-stopped.md),
-  [deleted-topic-comes-back-after-a-takeover](deleted-topic-comes-back-after-a-takeover.md),
-  [deleted-topic-rewinds-groups-of-later-topics](deleted-topic-rewinds-groups-of-later-topics.md),
-  [forced-leader-commits-an-aborted-record](forced-leader-commits-an-aborted-record.md),
+- **Wrong answers:** [deleted-topic-comes-back-after-a-takeover](deleted-topic-comes-back-after-a-takeover.md),
   [garbled-upload-passes-for-a-rotten-object](garbled-upload-passes-for-a-rotten-object.md),
-  [history-lost-before-version-12](history-lost-before-version-12.md),
-  [kafka-python-describes-a-topic-without-its-configs](kafka-python-describes-a-topic-without-its-configs.md),
-  [kafka-python-lists-no-groups-of-a-broker-that-is-back](kafka-python-lists-no-groups-of-a-broker-that-is-back.md),
-  [librdkafka-lists-some-groups-without-an-error](librdkafka-lists-some-groups-without-an-error.md), [new-epoch-stores-twice](new-epoch-stores-twice.md),
-  [no-alert-fires-when-every-pod-is-gone](no-alert-fires-when-every-pod-is-gone.md),
+  [history-lost-before-version-12](history-lost-before-version-12.md), [new-epoch-stores-twice](new-epoch-stores-twice.md),
   [repeated-promotion-objects-to-an-old-deletion](repeated-promotion-objects-to-an-old-deletion.md),
-  [timed-out-commit-of-librdkafka-undoes-a-later-one](timed-out-commit-of-librdkafka-undoes-a-later-one.md),
-  [transaction-without-keys-commits-records-twice](transaction-without-keys-commits-records-twice.md),
-  [two-gateways-deliver-a-record-twice](two-gateways-deliver-a-record-twice.md),
   [unmet-drill-passes-for-a-forgotten-past](unmet-drill-passes-for-a-forgotten-past.md).
 - **Crashes and hangs:** [broken-upgrade-spreads-to-a-broker-that-crashes](broken-upgrade-spreads-to-a-broker-that-crashes.md),
   [broker-exits-for-lost-decisions](broker-exits-for-lost-decisions.md),
@@ -656,11 +659,11 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
 - **Lost data:** [backup-of-the-last-second-passes-for-a-move](backup-of-the-last-second-passes-for-a-move.md),
   [seed-loses-an-uploaded-record-after-old-metadata](seed-loses-an-uploaded-record-after-old-metadata.md),
   [two-stale-brokers-of-kafka-mislead-a-mirror](two-stale-brokers-of-kafka-mislead-a-mirror.md).
-- **Wrong answers:** [apply-leaves-a-quota-of-a-literal-star](apply-leaves-a-quota-of-a-literal-star.md),
-  [consume-passes-a-deleted-offset-in-silence](consume-passes-a-deleted-offset-in-silence.md),
+- **Wrong answers:** [demoted-gateway-delivers-a-record-twice](demoted-gateway-delivers-a-record-twice.md),
   [deposed-leader-tells-idle-fetches-of-no-change](deposed-leader-tells-idle-fetches-of-no-change.md),
-  [healthy-while-nothing-commits](healthy-while-nothing-commits.md), [init-beside-an-old-seed-ends-with-zero](init-beside-an-old-seed-ends-with-zero.md),
-  [list-names-a-transaction-twice](list-names-a-transaction-twice.md), [replicas-of-0-4-0-stay-wrong](replicas-of-0-4-0-stay-wrong.md),
+  [healthy-while-nothing-commits](healthy-while-nothing-commits.md), [idle-librdkafka-undoes-a-later-commit](idle-librdkafka-undoes-a-later-commit.md),
+  [list-names-a-transaction-twice](list-names-a-transaction-twice.md),
+  [namesakes-of-kafka-python-list-some-groups](namesakes-of-kafka-python-list-some-groups.md), [replicas-of-0-4-0-stay-wrong](replicas-of-0-4-0-stay-wrong.md),
   [two-histories-still-share-an-epoch](two-histories-still-share-an-epoch.md).
 - **Crashes and hangs:** [arriving-replica-mends-without-end](arriving-replica-mends-without-end.md),
   [groups-stand-amid-dense-faults](groups-stand-amid-dense-faults.md), [groups-wait-long-under-repeated-faults](groups-wait-long-under-repeated-faults.md),

@@ -2,9 +2,9 @@
 
 **Status:** open, tried. **Kind:** C.
 
-**Feature:** producing. **Title:** Concurrent sends of an idempotent KafkaJS can fail for good after a leader moves.
+**Feature:** producing. **Title:** Concurrent sends of an idempotent KafkaJS can fail for good after its gateway changes.
 
-**What is left:** If a leader moves amid its concurrent sends of different sizes, an idempotent KafkaJS can fail every later send to that partition, until the producer is made anew.
+**What is left:** If its gateway changes amid its concurrent sends of different sizes, an idempotent KafkaJS can fail every later send to that partition, until the producer is made anew.
 
 **Met:** in one fault.
 

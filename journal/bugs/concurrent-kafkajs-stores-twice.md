@@ -8,9 +8,9 @@
 
 **Met:** in rare faults.
 
-**Test:** `stock-kafkajs-in-exact-histories`.
+**Test:** `second-send-hangs-at-a-former-gateway`.
 
-**On Kafka:** In each of two exact histories of `stock-kafkajs-in-exact-histories`, Kafka stored one record twice and lost another, and Shoal stores one twice in the second.
+**On Kafka:** In each of two exact histories of `stock-kafkajs-in-exact-histories`, Kafka stored one record twice and lost another, and Shoal stores one twice in the second if its gateway changes meanwhile, which `second-send-hangs-at-a-former-gateway` shows.
 
 **Remedy:** Use `@confluentinc/kafka-javascript` with idempotence.
 

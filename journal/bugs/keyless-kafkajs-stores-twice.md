@@ -26,3 +26,5 @@ A partition that stored nothing of the first attempt cannot tell: the batch is i
 **The cost.** The send fails although its records are stored. If a send has failed with a part stored, and the next is the first on a new connection, that one fails too, even with keys.
 
 A later check saw the case of this name fail once in nine runs, with 13 records lost and 13 stored twice. That is probably [keyless-kafkajs-loses-records](keyless-kafkajs-loses-records.md).
+
+**A fix that was weighed, and not built.** A client's retry now comes to the same gateway, which could know it by the first records of its batches: dealing them out anew does not change that set. But it could only fail the send. To confirm it unstored would leave a gap in the second partition's sequences, and would drop a true second send of the same records.

@@ -1,18 +1,6 @@
 # timed-out-commit-of-librdkafka-undoes-a-later-one
 
-**Status:** open, no time. **Kind:** B.
-
-**Feature:** admin. **Title:** A commit that has timed out can undo a later one.
-
-**What is left:** A change of offsets that has timed out in librdkafka's admin client, whose socket stays open, can undo a later commit if it was the first admin request on its connection, or passed a proxy. Close that client after a time-out.
-
-**Met:** in one fault.
-
-**Test:** `first-timed-out-commit-undoes-a-later-one`.
-
-**On Kafka:** In `first-timed-out-commit-undoes-a-later-one` 10 becomes 90 there too. `timed-out-commit-of-a-closed-client-undoes-nothing` shows the remedy on Shoal. On Kafka even that does not help.
-
-**Two histories:** A commit was sent before another's and has timed out, but its socket is open. Or it was sent after the other, and its client waits. The broker gets the same request, over a socket that acknowledges.
+**Status:** fixed. **Kind:** B.
 
 **Found by:** an independent check of 0.3.0.
 
@@ -27,4 +15,8 @@ Refusing every overtaken commit [was worse than the bug](abandoned-commit.md).
 
 **The tests.** The case of this name. `stock-admins-take-turns` and `reset-refused-in-a-well-cluster` go on holding.
 
-**Why it is open again.** 0.5.0 called this a limit. An independent check of 0.5.0 found that no attempt shows it: where two histories look the same, a broker can still refuse, wait or keep the data. Watch every connection that has neither produced nor fetched, and not only after its first admin request.
+**The first request.** 0.5.0 watched a connection only after its first admin request, and called the rest a limit. An independent check found that no attempt showed that. A connection of librdkafka is now watched from its greeting, until it produces, fetches or joins a group. `first-timed-out-commit-undoes-a-later-one` failed before, and fails on Kafka.
+
+**The cost.** Each idle connection of librdkafka takes a packet a second each way for its first ten minutes, and at most 256 at a broker do.
+
+**What it does not cover.** [A commit that a proxy holds](abandoned-commit.md), and [a connection that has long been idle](idle-librdkafka-undoes-a-later-commit.md).

@@ -1,14 +1,6 @@
 # transaction-without-keys-commits-records-twice
 
-**Status:** open, no time. **Kind:** B.
-
-**Feature:** transactions. **Title:** A transaction of KafkaJS can commit records without keys twice.
-
-**What is left:** If one partition refuses a transactional send of records without keys for a while, KafkaJS can commit the others twice, although no answer is lost. Give them keys or partitions.
-
-**Met:** in one fault.
-
-**Test:** `transaction-without-keys-commits-records-twice`.
+**Status:** fixed. **Kind:** B.
 
 **Found by:** an independent check of the gateway.
 
@@ -16,4 +8,8 @@
 
 **The cause.** The gateway answers with one partition stored and one retriable error. KafkaJS repeats the whole send, and deals its records to other partitions, where they are in sequence. Unlike in [keyless-kafkajs-stores-twice](keyless-kafkajs-stores-twice.md), the gateway knows that a part was stored.
 
-**A fix to try:** Fail a transactional send for good if a part without keys is stored and another is not, so that it is aborted.
+**The fix.** A gateway fails such a send for good, if a batch with a record without a key is stored, or may be, and its topic has other partitions. The application then aborts.
+
+**The tests.** The case, and `a_send_of_kafkajs_fails_for_good_if_only_some_records_without_keys_are_stored`.
+
+**The cost.** A transaction with records without keys fails if one of its partitions takes no write for 3 s, even if the application has named the partitions: the broker cannot tell. An answer that is lost is [another bug](keyless-kafkajs-stores-twice.md).

@@ -1,14 +1,6 @@
 # two-gateways-deliver-a-record-twice
 
-**Status:** open, no time. **Kind:** B.
-
-**Feature:** consuming. **Title:** A consumer of KafkaJS whose gateway changes can get a record twice.
-
-**What is left:** If its gateway changes while the old one still serves, a consumer of KafkaJS can be handed a record twice, with no rebalance. Skip offsets that were already seen.
-
-**Met:** in one fault.
-
-**Test:** `two-gateways-deliver-a-record-twice`.
+**Status:** fixed. **Kind:** B.
 
 **Found by:** an independent check of the gateway.
 
@@ -17,4 +9,8 @@ There were none on 0.5.0, nor without the moves. The case renews metadata each s
 
 **The cause.** KafkaJS has a fetcher for each broker. An idle one renews the metadata, finds that its broker is the gateway, and fetches the offsets for which the old gateway's fetch still waits. Both are answered. KafkaJS drops the second answer only while it works on the first. A former leader would have refused, but a former gateway serves on.
 
-**A fix to try:** Let a gateway answer a waiting fetch without records once it is no longer the one that its client would be shown.
+**The fix.** The gateway [no longer depends on leaders or topics](../gateway.md#a-gateway-that-stays), so it changes when a broker comes or goes. KafkaJS then ends all its fetches before it asks the new one.
+
+**The tests.** The case, and `a_clients_gateway_stays_wherever_the_leaders_move`.
+
+**The cost.** A topic with one leader now pays the hop too. [A demoted gateway](demoted-gateway-delivers-a-record-twice.md) is still left while it serves.

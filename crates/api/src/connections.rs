@@ -8,12 +8,12 @@ mod delayed;
 mod profile;
 
 use std::collections::{BTreeSet, VecDeque};
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
-use shoal_base::{BrokerId, Frame, Moment, ProducerOwner, TunnelClient, prefetch_value};
+use shoal_base::{BrokerId, Frame, Moment, ProducerOwner, TunnelClient, crc32c, prefetch_value};
 use shoal_groups::Tick;
 use shoal_kafka_codec::messages::{ApiKey, ApiVersionsRequest};
 use shoal_kafka_codec::{Encodable, Header, Writer};
@@ -29,7 +29,7 @@ use crate::admin::{ReadIndexWait, unconfirmed};
 use crate::client_presence::{ClientPresence, Point, Probe};
 use crate::data::{FetchNotes, Gaps, GivenUp, Rewinds, SplitSender};
 use crate::failure::Failure;
-use crate::lists::Listed;
+use crate::lists::{self, Listed, ToldBrokers};
 use crate::quotas::{Limits, Throttle, Throttles};
 use crate::security::{Rights, is_for_strangers};
 use crate::{Output, Request};
@@ -42,6 +42,9 @@ const LARGE_ANSWER_BYTES: usize = 32 << 10;
 pub const ANSWER_TO_NOTHING: &[u8] = &(-1_i32).to_be_bytes();
 /// Kafka's name for the user of a client that does not authenticate.
 pub(crate) const ANONYMOUS: &str = "ANONYMOUS";
+
+/// All that a client's connections have in common: its address, and a checksum of its id.
+pub(crate) type ClientName = (IpAddr, u32);
 
 /// What the transport knows of a client.
 #[derive(Clone, Debug)]
@@ -136,6 +139,8 @@ pub(crate) struct Notes {
     answers_in_doubt: u8,
     /// For each [`Listed`], a bit for each shard that its next list must cover.
     owed_shards: [u64; 2],
+    /// In its last Metadata, if its client [lists by those](ClientProfile::lists_by_cached_brokers).
+    pub told_brokers: Option<ToldBrokers>,
 }
 
 impl Connection {
@@ -353,6 +358,10 @@ impl Connections {
         self.open.get(&id).map(|connection| &connection.origin)
     }
 
+    pub fn client_name(&self, id: ConnectionId) -> Option<ClientName> {
+        self.open.get(&id).map(|it| (it.origin.address.ip(), crc32c(&it.notes.client_id)))
+    }
+
     pub fn rights(&self, id: ConnectionId) -> Option<&Rights> {
         self.open.get(&id)?.rights.as_ref()
     }
@@ -389,6 +398,7 @@ impl Connections {
     /// As [`Self::respond_with_list`]. A success covers the shards that were owed.
     pub fn respond_with_shards(
         &mut self,
+        now: Moment,
         to: Responder,
         listed: Listed,
         code: i16,
@@ -396,6 +406,11 @@ impl Connections {
     ) {
         if let Some(connection) = self.open.get_mut(&to.connection).filter(|_| code == 0) {
             connection.notes.owed_shards[listed as usize] = 0;
+        }
+        if code != 0 && self.profile(to.connection).keeps_only_last_error(to.header) {
+            let mut writer = Writer::responding(to.header, 16);
+            writer.message(response).expect("a refusal holds only its code");
+            return self.delay(to, Awaited::Time(writer.finish()), Some(now + lists::ANSWERED_WITHIN));
         }
         self.respond_with_list(to, code, response);
     }

@@ -48,6 +48,11 @@ pub(crate) trait Handler: Guarded + Ruled + Send {
         false
     }
 
+    /// Whether it greets as a client that [may leave its socket open](crate::connections::ClientProfile::may_leave_socket_open).
+    fn may_leave_socket_open(&self) -> bool {
+        false
+    }
+
     /// Whether it is a write that [`ClientProfile::has_unsafe_signature`](crate::connections::ClientProfile::has_unsafe_signature).
     fn has_unsafe_signature(&self) -> bool {
         false

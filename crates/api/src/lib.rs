@@ -317,6 +317,11 @@ impl Api {
                 return self.connections.refuse_unmistakably(to);
             }
         }
+        if matches!(to.header.key, ApiKey::ListGroups | ApiKey::ListTransactions)
+            && self.lists.told.take_if_short(now.at, &to, replicas.image(), &mut self.connections)
+        {
+            return self.connections.close(connection, Reason::BrokerOverlooked);
+        }
         match probe {
             Some(probe) => self.run_after(probe, request.handler, to),
             None => self.run(request.handler, Call { now, replicas, to }),

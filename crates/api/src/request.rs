@@ -286,6 +286,21 @@ impl Request {
         self.awaits_read_index() || self.deletes_offsets() || self.handler.is_of_outsider()
     }
 
+    /// Whether it opens a connection that may turn out to be such a client's.
+    pub fn may_precede_operator(&self) -> bool {
+        self.handler.may_leave_socket_open()
+    }
+
+    /// Whether only a producer or a member of a group would send it.
+    pub fn rules_out_operator(&self) -> bool {
+        use ApiKey::*;
+        self.is_about_records()
+            || matches!(
+                self.header.key,
+                InitProducerId | JoinGroup | ConsumerGroupHeartbeat | ShareGroupHeartbeat | ShareFetch
+            )
+    }
+
     /// Whether it does nothing without a read index, as is so of every change to the cluster.
     pub(crate) fn requires_read_index(&self) -> bool {
         self.read_index_need == ReadIndexNeed::Required

@@ -57,6 +57,10 @@ impl ReplicaHandle {
         self.first().lacks_link_to(broker)
     }
 
+    pub fn may_be_down_unfenced(&self, broker: BrokerId) -> bool {
+        broker != self.me.id && self.first().may_be_down_unfenced(broker)
+    }
+
     pub fn refuses_overdue_writes(&self) -> bool {
         self.deciders.all().any(|it| it.replicas.refuses_overdue_writes())
     }

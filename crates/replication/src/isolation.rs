@@ -18,8 +18,8 @@ pub struct Contact {
     /// The peers that are out of reach while there is no controller. They may have one, and have replaced us.
     pub beyond_a_cut: Vec<BrokerId>,
     pinged_at: Moment,
-    /// How many peers have been silent for seconds, while there is no controller.
-    lost_peers: usize,
+    /// The peers that have been silent for seconds, while there is no controller.
+    pub lost_peers: Vec<BrokerId>,
 }
 
 impl Contact {
@@ -66,9 +66,9 @@ impl Contact {
             .map(|peer| peer.who.id)
             .collect();
         // An idle session comes to the read barrier only when it is woken, and would else be left with an old end.
-        let lost =
-            cx.broker.links.peers().filter(|peer| adrift && peer.silence(&cx.clock) > OUT_OF_TOUCH).count();
-        if std::mem::replace(&mut self.lost_peers, lost) < lost {
+        let lost = cx.broker.links.peers().filter(|peer| adrift && peer.silence(&cx.clock) > OUT_OF_TOUCH);
+        let before = std::mem::replace(&mut self.lost_peers, lost.map(|peer| peer.who.id).collect());
+        if before.len() < self.lost_peers.len() {
             cx.notices.extend(roles.iter_mut().map(|(&id, _)| Notice::Readable(id)));
         }
     }

@@ -71,7 +71,7 @@ def short_lists_in_a_rolling_restart(cluster, make_counter):
     )
 
 
-@case(fails="lists without an error lack groups")
+@case
 def librdkafka_lists_some_groups_without_an_error(cluster):
     """Q8. `rd_kafka_list_groups` is called again and again, during a rolling restart. The control has no restart."""
 
@@ -88,7 +88,7 @@ def librdkafka_lists_some_groups_without_an_error(cluster):
     return short_lists_in_a_rolling_restart(cluster, make_counter)
 
 
-@case(fails="lists only")
+@case
 def kafka_python_lists_no_groups_of_a_broker_that_is_back(cluster):
     """Q8. An admin client starts while a broker is stopped, and lists the groups long after its return. In the control it starts afterwards."""
     cluster.grow(3), cluster.create("t")
@@ -104,7 +104,7 @@ def kafka_python_lists_no_groups_of_a_broker_that_is_back(cluster):
     return told.isdigit() and int(told) < GROUPS and f"45 s after the return it lists only {told} of {GROUPS} groups"
 
 
-@case(fails="without its retention")
+@case
 def kafka_python_describes_a_topic_without_its_configs(cluster):
     """Q8. A topic is described again and again, while one rack of two brokers is cut off from the other three. The control has no cut."""
     cluster.segment(5), cluster.grow(5), cluster.create("t", "--partitions 1 --set retention.ms=-1")

@@ -104,7 +104,7 @@ def amid_a_restart(cluster, partitions, size):
     return runs.values(), sum(run("return await seen") == "ok" for run in runs.values())
 
 
-@case(fails=r"[1-9]\d* are read twice")
+@case
 def transaction_without_keys_commits_records_twice(cluster):
     """X1, P12. A broker restarts amid sends of two records to four partitions, and no answer is lost."""
     _, commits = amid_a_restart(cluster, 4, 2)
@@ -121,7 +121,7 @@ def restart_fails_all_later_transactions_without_keys(cluster):
     return bool(stuck) and f"{len(stuck)} of {len(ends)} producers fail all later transactions ({stuck[0]})"
 
 
-@case(fails="records were delivered twice, with no rebalance")
+@case
 def two_gateways_deliver_a_record_twice(cluster):
     """P16, P59. The leader of a topic that consumers have paused moves, so their gateway changes. In the control it stays."""
     cluster.grow(3)

@@ -9,7 +9,7 @@ from threading import Event
 
 from shoal_rig.shell import until
 from support.paths import NODE, PROGRAMS
-from support.placement import lay_out, lead, shown_leader
+from support.placement import lay_out, lead, names_shown, shown_leader
 from support.proxy import DOOR, LOSE_ANSWER, LOSE_REQUEST, Proxy, once, spawn
 from support.requests import PRODUCE
 from support.rig import FAULT, case, host
@@ -94,10 +94,35 @@ def harm(outcomes):
     return "; ".join(f"{title}: {lost} lost, {twice} twice" for title, lost, twice in outcomes if lost or twice)
 
 
-@case(fails=r"^two sends, a lost answer, the second hangs: 0 lost, 1 twice$")
+@case
 def stock_kafkajs_in_exact_histories(cluster):
     """P2, P12. KafkaJS with its own retries."""
     return harm(histories(cluster, "stock"))
+
+
+@case(fails="stored twice")
+def second_send_hangs_at_a_former_gateway(cluster):
+    """P12. Of two sends, the first one's answer is lost, and the second hangs, while the client's usual gateway returns.
+    In the control that stays away."""
+    proxy = Proxy(cluster)
+    lay_out(cluster, "t", [1, 2, 3])
+    usual = names_shown(3, DOOR)
+    cluster.stop(3)
+    name = next(it for it in names_shown(1, DOOR) if it in usual)
+    lay_out(cluster, name, [1, 2])
+
+    def lose_answer():
+        proxy.faults[name] = once(PRODUCE, 1, lambda: time.sleep(4) or LOSE_REQUEST)
+        proxy.before_loss[name] = lambda: FAULT and (cluster.start(3), cluster.healthy())
+        return LOSE_ANSWER
+
+    send = producer(name=name, library="stock", idempotent=True)
+    assert send(single("early")) == ["ok"]
+    proxy.faults[name] = once(PRODUCE, 1, lose_answer)
+    assert send(single("a"), single("b")) == ["ok", "ok"]
+    stored = sorted(it.split()[-1] for it in cluster.read(name))
+    assert set(stored) == {"a", "b", "early"}, stored
+    return len(stored) > 3 and f"a record is stored twice: {stored}"
 
 
 @case(fails="the send was confirmed, and its record is stored 2 times")
@@ -106,7 +131,7 @@ def keyless_record_is_stored_again_in_another_partition(cluster):
     proxy = Proxy(cluster)
     lay_out(cluster, "t", *[[1, 2, 3]] * 2)
     send = producer(name="t", library="stock", idempotent=True)
-    proxy.faults["t"] = once(PRODUCE, 1, lambda: LOSE_ANSWER)
+    proxy.faults["t"] = once(PRODUCE, shown_leader(2, "t", "t", DOOR), lambda: LOSE_ANSWER)
     assert send(dealt("v", 0 if FAULT else 1)[:1]) == ["ok"]
     return (count := len(cluster.read("t"))) != 1 and f"the send was confirmed, and its record is stored {count} times"
 

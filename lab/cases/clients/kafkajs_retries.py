@@ -1,5 +1,6 @@
 """An idempotent KafkaJS whose retries take other sequences, or other records."""
 
+import json
 import os
 import subprocess
 import time
@@ -8,11 +9,18 @@ from collections import Counter
 from shoal_rig.shell import sh, until
 from support.network import reset
 from support.paths import NODE, TARGET
-from support.placement import lay_out, lead, place
+from support.placement import lay_out, lead, names_shown, place, shown_leader
 from support.rig import FAULT, case, host
 from support.stock_clients import kafkajs, server_list
 
 IDEMPOTENT = '{"idempotent": true, "maxInFlightRequests": 1}'
+
+
+def at_broker_1(options, name=None):
+    """A producer whose gateway is the broker at which the faults strike."""
+    parsed = json.loads(options)
+    client = parsed.get("client", {}) | {"clientId": name or names_shown(1)[0]}
+    return kafkajs([2], json.dumps(parsed | {"client": client}))
 
 
 def traced_kafkajs(cluster, script):
@@ -45,9 +53,9 @@ def kafkajs_is_refused_for_good_over_a_header(cluster):
     return said[-1] != "ok" and f"{20 - said.count('ok')} of 20 later pings fail with {said[-1]}"
 
 
-KEYLESS_SENDER = """const [broker, keys] = process.argv.slice(1)
+KEYLESS_SENDER = """const [broker, keys, clientId] = process.argv.slice(1)
 for (let name = 0; name < 4; name++) {
-  const producer = new (require('kafkajs').Kafka)({ brokers: [broker], logLevel: 0 }).producer({ idempotent: true, maxInFlightRequests: 1 })
+  const producer = new (require('kafkajs').Kafka)({ brokers: [broker], clientId, logLevel: 0 }).producer({ idempotent: true, maxInFlightRequests: 1 })
   producer.connect().then(async () => {
     for (let n = 0; ; n++) {
       const values = Array.from({ length: 20 }, (_, i) => `${name}-${n}-${i}`)
@@ -62,7 +70,7 @@ def judge_keyless(cluster, fault):
     cluster.sync_ms = dict.fromkeys((1, 2, 3), 30)
     cluster.grow(3), cluster.create("t", "--partitions 9")
     command, said = (
-        ["node", "-e", KEYLESS_SENDER, f"{host(2)}:9092", "none" if FAULT else "keys"],
+        ["node", "-e", KEYLESS_SENDER, f"{host(2)}:9092", "none" if FAULT else "keys", names_shown(1)[0]],
         cluster.folder / "said",
     )
     sender = subprocess.Popen(
@@ -101,7 +109,7 @@ def deleted_batches_fail_new_sends_of_kafkajs(cluster):
     """P15. An idempotent KafkaJS wrote under four earlier leaders, and those records have been deleted. One answer is
     then lost with its connection while other sends wait. In the control nothing was deleted."""
     cluster.grow(3), lay_out(cluster, "t", [1, 2, 3])
-    step = kafkajs([2], '{"idempotent": true, "maxInFlightRequests": 1}')
+    step = at_broker_1('{"idempotent": true, "maxInFlightRequests": 1}')
     for n, replicas in enumerate([[2, 1, 3], [1, 2, 3]] * 2):
         assert step(f"send(to('t', 'old{n}-', 0))") == "ok"
         lead(cluster, replicas), time.sleep(1)
@@ -127,7 +135,7 @@ def lost_refusal_lets_kafkajs_store_twice(cluster):
     """P12. Two sends of one record are under way, and the leader never changes. The first one's answer is lost with its
     connection, and so is the answer to its retry. In the control only the first answer is lost."""
     cluster.grow(3), lay_out(cluster, "t", [1, 2, 3])
-    step = kafkajs([2], '{"idempotent": true, "maxInFlightRequests": 1, "retry": {"initialRetryTime": 3000}}')
+    step = at_broker_1('{"idempotent": true, "maxInFlightRequests": 1, "retry": {"initialRetryTime": 3000}}')
     assert step("send(to('t', 'early', 0))") == "ok"
     cluster.drop(1, answers := f"ip saddr {host(1)} tcp sport 9092 ip length 105")  # those to Produce
     sends = "['a', 'b'].map(it => producer.send(to('t', it, 0)).then(() => 'ok', error => error.message))"
@@ -140,9 +148,9 @@ def lost_refusal_lets_kafkajs_store_twice(cluster):
     return unless_each_once(cluster, said)
 
 
-REDEALING_SENDER = """const [broker, keyed] = process.argv.slice(1)
+REDEALING_SENDER = """const [broker, keyed, clientId] = process.argv.slice(1)
 for (let name = 0; name < 8; name++) {
-  const producer = new (require('kafkajs').Kafka)({ brokers: [broker], logLevel: 0 }).producer({ idempotent: true, maxInFlightRequests: 1 })
+  const producer = new (require('kafkajs').Kafka)({ brokers: [broker], clientId, logLevel: 0 }).producer({ idempotent: true, maxInFlightRequests: 1 })
   producer.connect().then(async () => {
     for (let n = 0; !process.stdin.readableEnded; n++) {
       const values = Array.from({ length: 20 }, (_, i) => `${name}-${n}-${i}`)
@@ -160,7 +168,7 @@ def judge_redealt(cluster, keyed, dropped):
     cluster.sync_ms = dict.fromkeys((1, 2, 3), 30)
     cluster.grow(3), cluster.create("t", "--partitions 9")
     command, said = (
-        ["node", "-e", REDEALING_SENDER, f"{host(2)}:9092", str(keyed if FAULT else 20)],
+        ["node", "-e", REDEALING_SENDER, f"{host(2)}:9092", str(keyed if FAULT else 20), names_shown(1)[0]],
         cluster.folder / "said",
     )
     env = os.environ | {"NODE_PATH": f"{TARGET}/node-client/node_modules"}
@@ -225,7 +233,7 @@ def kafkajs_with_repeated_records_stands_still(cluster):
 def with_a_time_out_of(cluster, seconds):
     cluster.grow(3), lay_out(cluster, "t", [1, 2, 3])
     options = '"idempotent": true, "maxInFlightRequests": 1, "retry": {"initialRetryTime": 3000}'
-    step = kafkajs([2], f'{{{options}, "client": {{"requestTimeout": {1000 * seconds}}}}}')
+    step = at_broker_1(f'{{{options}, "client": {{"requestTimeout": {1000 * seconds}}}}}')
     assert step("send(to('t', 'early', 0))") == "ok"
     cluster.drop(1, answers := f"ip saddr {host(1)} tcp sport 9092 ip length 105")  # those to Produce
     sends = "['a', 'b'].map(it => producer.send(to('t', it, 0)).then(() => 'ok', error => error.message))"
@@ -286,11 +294,14 @@ def concurrent_kafkajs_stores_twice(cluster):
 
 @case(fails="every send to the partition fails")
 def concurrent_kafkajs_is_refused_for_good(cluster):
-    """P15. A leader has stored a send of three records, whose answer is lost, and the leadership moves. A second send
-    reaches the successor before the first one's connection is reset. In the control there is no second send."""
-    cluster.grow(3), lay_out(cluster, "t", [1, 2, 3], [2, 3, 1]), lay_out(cluster, "other", [2, 3])
+    """P15. A leader has stored a send of three records, whose answer is lost, and the client's usual gateway returns. A second
+    send reaches that before the first one's connection is reset. In the control there is no second send."""
+    cluster.grow(4), lay_out(cluster, "t", [1, 2, 3], [2, 3, 1]), lay_out(cluster, "other", [2, 3])
+    usual = names_shown(4)
+    cluster.stop(4)
+    name = next(it for it in names_shown(1) if it in usual)
     # Some will ask the old leader for metadata, and get none in time.
-    steps = [kafkajs([2], IDEMPOTENT) for _ in range(6)]
+    steps = [at_broker_1(IDEMPOTENT, name) for _ in range(6)]
 
     def begin(*sends):
         for step in steps:
@@ -300,7 +311,8 @@ def concurrent_kafkajs_is_refused_for_good(cluster):
     assert {step("send(to('t', 'early', 0, 1))") for step in steps} == {"ok"}
     cluster.drop(1, f"ip saddr {host(1)} tcp sport 9092")
     begin("'t', 'first', 0, 0, 0"), time.sleep(0.5)
-    lead(cluster, [2, 1, 3])
+    lead(cluster, [2, 1, 3]), cluster.start(4)
+    assert until(20, lambda: shown_leader(2, "t", name) == 4)
     FAULT and begin("'other', 'v', 0", "'t', 'second', 0, 0")
     time.sleep(2)
     sh(f"ss -K dst {host(1)} dport = 9092; nft flush ruleset")

@@ -12,7 +12,7 @@ from shoal_rig.shell import sh, until
 from support.commands import addresses
 from support.groups import coordinator
 from support.paths import NODE, PROGRAMS, TARGET
-from support.placement import hand_over, lay_out, lead, place, shown_leader
+from support.placement import hand_over, lay_out, lead, names_shown, place, shown_leader
 from support.proxy import DOOR, LOSE_REQUEST, Proxy, once
 from support.requests import PRODUCE
 from support.rig import FAULT, ask, case, connect, host
@@ -429,7 +429,7 @@ producer.connect().then(async () => {
 })"""
 
 
-@case(fails="the call was confirmed, and t has no record")
+@case
 def send_to_two_topics_straddles_two_gateways(cluster):
     """P2. A sendBatch() to two topics takes 5 s to connect to its gateway. Meanwhile that loses its leaderships, and a second
     send brings new metadata. The first request to it is then lost. In the control it is not."""
@@ -441,5 +441,22 @@ def send_to_two_topics_straddles_two_gateways(cluster):
     sender = subprocess.Popen(line, env=os.environ | NODE, text=True, stdout=subprocess.PIPE)
     assert sender.stdout.readline() == "sending\n"
     time.sleep(0.5), lead(cluster, [2, 1, 3])
+    assert sender.stdout.readline() == "ok\n"
+    return not cluster.read("t") and "the call was confirmed, and t has no record"
+
+
+@case(fails="the call was confirmed, and t has no record")
+def send_straddles_a_gateway_that_returns(cluster):
+    """P2. The same, but the gateway changes because the client's usual one is back."""
+    proxy = Proxy(cluster)
+    lay_out(cluster, "t", [1, 2, 3]), lay_out(cluster, "other", [1, 2, 3])
+    usual = names_shown(2, DOOR)
+    cluster.stop(2)
+    name = next(it for it in names_shown(1, DOOR) if it in usual)
+    proxy.faults[name] = once(PRODUCE, 1, lambda: time.sleep(0.5) or FAULT and LOSE_REQUEST)
+    line = ["node", "-e", STRADDLING_SENDER, f"{host(3)}:{DOOR}", host(1), name]
+    sender = subprocess.Popen(line, env=os.environ | NODE, text=True, stdout=subprocess.PIPE)
+    assert sender.stdout.readline() == "sending\n"
+    time.sleep(0.5), cluster.start(2)
     assert sender.stdout.readline() == "ok\n"
     return not cluster.read("t") and "the call was confirmed, and t has no record"

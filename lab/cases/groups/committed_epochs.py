@@ -66,7 +66,7 @@ public class First {
 """
 
 
-@case(fails="after a commit of 90")
+@case
 def deleted_topic_rewinds_groups_of_later_topics(cluster):
     """Sarama commits 90 of 100 records, and Java and librdkafka take over. In the control no other topic was deleted before."""
     program = build_go(cluster, SARAMA_WORKER)

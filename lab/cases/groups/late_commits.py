@@ -193,7 +193,7 @@ def timed_out_commit_of_librdkafka_undoes_a_later_one(cluster):
     return unless_at(commit_times_out(cluster, is_first=False), 10)
 
 
-@case(fails="the offset is 90, not 10")
+@case(ci=True)
 def first_timed_out_commit_undoes_a_later_one(cluster):
     """The same, but the client had only read the offset before."""
     return unless_at(commit_times_out(cluster, is_first=True), 10)

@@ -192,6 +192,11 @@ def move(cluster, topic, replicas):
     assert until(40, lambda: cluster.layout(topic) == (replicas[0], replicas)), "the partition did not move"
 
 
+def names_shown(broker: int, port: int = 9092) -> list[str]:
+    """Client ids of KafkaJS whose gateway is now this broker. The topic t must exist."""
+    return [it for it in map("c{}".format, range(99)) if shown_leader(broker, "t", it, port) == broker]
+
+
 def shown_leader(broker, topic, client, port=9092):
     """The leader of the topic's first partition, as KafkaJS with this client id is told it."""
     with connect(broker, port) as link:

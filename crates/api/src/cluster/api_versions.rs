@@ -15,6 +15,10 @@ const FEATURES_SINCE: i16 = 3;
 const TRANSACTION_VERSION: (&str, i16) = ("transaction.version", 2);
 
 impl Handler for ApiVersionsRequest {
+    fn may_leave_socket_open(&self) -> bool {
+        crate::connections::ClientProfile::may_leave_socket_open(self)
+    }
+
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
         api.connections.note_greeting(call.to.connection, &self);
         // Java asks for metadata over a connection that it has before it opens another, so a broker that

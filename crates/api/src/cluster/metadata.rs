@@ -59,8 +59,8 @@ impl Handler for MetadataRequest {
         let asked = asked(&self, header.version);
         let found = || asked.iter().flatten().filter_map(|key| key.find(image).ok());
         let stops_a_retry = api.split_sends.stops(now.at, &to, found(), replicas, &mut api.connections);
-        let shown = found().chain(image.listed_topics().take_while(|_| asked.is_none()));
-        let gateway = api.gateway.choose(&to, shown, replicas, &mut api.connections);
+        let gateway = api.gateway.choose(&to, replicas, &mut api.connections);
+        api.lists.told.note(now.at, &to, image, &mut api.connections);
         let mut write_topic = |writer: &mut Writer, topic: &Topic| {
             match gateway {
                 None => writer.share(&cache.topic(header, replicas, topic)),

@@ -47,6 +47,8 @@ reasons! {
     SplitSend = "split_send",
     /// The client would take an error for an empty list.
     ErrorOverlooked = "error_overlooked",
+    /// The client would leave a broker out of a list, and fetches metadata after a close.
+    BrokerOverlooked = "broker_overlooked",
     /// A write that wants no answer has failed. The connection is drained, since more such writes may have arrived.
     UnacknowledgedWriteFailed = "unacknowledged_write_failed",
     /// More batches were refused than can be remembered.

@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use shoal_base::{BatchHeader, LeaderEpoch, ProducerEpoch};
+use shoal_kafka_codec::Header;
 use shoal_kafka_codec::messages::{ApiKey, ApiVersionsRequest, FetchRequest};
 use shoal_partitions::AfterAbort;
 
@@ -56,6 +57,7 @@ pub(crate) struct ClientProfile {
     is_librdkafka: bool,
     is_sarama: bool,
     is_franz_go: bool,
+    is_kafka_python: bool,
 }
 
 /// How the client of one fetch behaves.
@@ -89,15 +91,14 @@ impl ClientProfile {
     }
 
     pub fn note_greeting(&mut self, greeting: &ApiVersionsRequest) {
-        let (name, version) = (&*greeting.client_software_name, &*greeting.client_software_version);
+        let name = &*greeting.client_software_name;
         if !name.is_empty() {
             (self.is_nameless, self.is_sarama, self.is_java) =
                 (false, name == SARAMA, name == "apache-kafka-java");
         }
         self.is_franz_go |= name == "kgo";
-        // Confluent's wrappers give their own names, and others keep the library's in the name or the version.
-        self.is_librdkafka |=
-            ["rdkafka", "confluent-kafka"].iter().any(|it| name.contains(it) || version.contains(it));
+        self.is_kafka_python |= name == "kafka-python";
+        self.is_librdkafka |= is_greeting_of_librdkafka(greeting);
     }
 }
 
@@ -175,9 +176,26 @@ impl ClientProfile {
 
 /// Connections and metadata.
 impl ClientProfile {
-    /// Sarama and kafka-go take some lists and descriptions that have an error for empty ones. The second names no software.
+    /// Sarama, kafka-go and kafka-python take some lists and descriptions that have an error for empty ones. The second names no
+    /// software. Of those that do, only a few are known to read every error.
     pub fn may_overlook_errors(self) -> bool {
-        self.is_nameless || self.is_sarama
+        let reads_errors = self.is_java || self.is_librdkafka || self.is_franz_go;
+        self.is_nameless || self.is_sarama || self.has_named_software && !reads_errors
+    }
+
+    /// Librdkafka's `rd_kafka_list_groups` tells only how the last broker to answer has fared. Its newer call uses a later version.
+    pub fn keeps_only_last_error(self, header: Header) -> bool {
+        self.is_librdkafka && (header.key, header.version) == (ApiKey::ListGroups, 0)
+    }
+
+    /// Kafka-python asks only the brokers of its cached metadata for their lists. It fetches that again when a connection breaks.
+    pub fn lists_by_cached_brokers(self) -> bool {
+        self.is_kafka_python
+    }
+
+    /// Librdkafka's admin client gives a request up without closing its socket.
+    pub fn may_leave_socket_open(greeting: &ApiVersionsRequest) -> bool {
+        is_greeting_of_librdkafka(greeting)
     }
 
     /// KafkaJS keeps half an answer when it connects again, and then throws where no application can catch it. But it passes over a
@@ -194,6 +212,11 @@ impl ClientProfile {
     /// Librdkafka reconnects at once, unless its last connection is younger than 10 s.
     pub fn reconnects_slowly(self) -> bool {
         self.is_librdkafka
+    }
+
+    /// The leader epoch of a commit. Sarama sends zero where it knows none.
+    pub fn meant_epoch(self, committed: i32) -> i32 {
+        if self.is_sarama && committed == 0 { -1 } else { committed }
     }
 
     /// KafkaJS, which names no software, would be content with no leader for minutes.
@@ -359,6 +382,12 @@ impl ClientProfile {
             wants_only_records: is_old_kafka_python || is_fetch_of_kafka_go(request, version),
         }
     }
+}
+
+/// Confluent's wrappers give their own names, and others keep the library's in the name or the version.
+fn is_greeting_of_librdkafka(greeting: &ApiVersionsRequest) -> bool {
+    let (name, version) = (&*greeting.client_software_name, &*greeting.client_software_version);
+    ["rdkafka", "confluent-kafka"].iter().any(|it| name.contains(it) || version.contains(it))
 }
 
 /// Its newest version, with no session and no leader's epoch.

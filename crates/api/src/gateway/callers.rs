@@ -261,6 +261,7 @@ impl Caller {
                 job.leave_out_the_misdirected();
             }
         }
+        job.fail_if_dealt_anew(cx.replicas.image());
         // Its leaders must hear of this before the abort that will follow.
         for tunnel in self.tunnels.values_mut() {
             let is_there =

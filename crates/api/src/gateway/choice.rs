@@ -1,29 +1,24 @@
 //! Which broker a client is shown as the leader of everything.
+//!
+//! It must not change while the last one still serves: KafkaJS would fetch the same offsets from both, and split a call to several
+//! topics between them. So it depends on no leader and no topic. When a broker comes or goes, KafkaJS first ends all its fetches.
 
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
-use std::net::IpAddr;
 
-use rustc_hash::FxHashSet;
-use shoal_base::{BrokerId, TunnelMessage, crc32c};
-use shoal_metadata::{BrokerState, Topic};
-use shoal_partitions::{ConnectionId, ReplicaHandle};
+use shoal_base::{BrokerId, TunnelMessage};
+use shoal_metadata::BrokerState;
+use shoal_partitions::ReplicaHandle;
 
 use super::{FarEnd, Gateway};
 use crate::cluster::serves;
 use crate::connections::{Connections, Responder};
 
-/// All that a client's connections have in common: its address, and a checksum of its id.
-pub(super) fn name_of(connection: ConnectionId, connections: &mut Connections) -> Option<(IpAddr, u32)> {
-    Some((connections.origin(connection)?.address.ip(), crc32c(&connections.notes(connection)?.client_id)))
-}
-
 impl Gateway {
-    /// One of the true leaders of `topics`, so a topic with a single leader costs no hop. Brokers that know the same give a client the
-    /// same answer, and clients are spread by their names. `None` if this client is to be shown the true leaders.
-    pub fn choose<'a>(
+    /// Brokers that know the same give a client the same answer, and clients are spread by their names. `None` if this client is to
+    /// be shown the true leaders.
+    pub fn choose(
         &mut self,
         to: &Responder,
-        topics: impl Iterator<Item = &'a Topic>,
         replicas: &ReplicaHandle,
         connections: &mut Connections,
     ) -> Option<BrokerId> {
@@ -34,13 +29,11 @@ impl Gateway {
             return None;
         }
         connections.note_shown_a_gateway(to.connection);
-        let mut leaders = FxHashSet::default();
-        topics.for_each(|topic| topic.partitions.peek_at_each(|_, it| leaders.extend(it.leader)));
-        let (host, client_id) = name_of(to.connection, connections)?;
-        let usable = leaders.iter().filter_map(|&id| image.broker(id)).filter(|it| serves(it, to.listener));
-        let best = usable.max_by_key(|broker| {
+        let (host, client_id) = connections.client_name(to.connection)?;
+        let best = image.brokers().filter(|it| serves(it, to.listener)).max_by_key(|broker| {
             let id = broker.id();
             let is_in_reach = !replicas.lacks_link_to(id)
+                && !replicas.may_be_down_unfenced(id)
                 && !replicas.beyond_a_cut().contains(&id)
                 && !image.unheard().contains(&id);
             let is_well = broker.health.broker_state == BrokerState::Serving;
@@ -53,6 +46,6 @@ impl Gateway {
         })?;
         let end = FarEnd { broker: best.id(), tunnel: 0, is_around: false };
         self.post.push_back((end, TunnelMessage::Shown(host, client_id)));
-        Some(end.broker).filter(|_| leaders.len() > 1)
+        Some(end.broker)
     }
 }

@@ -23,7 +23,7 @@ use shoal_kafka_codec::messages::{
 use shoal_kafka_codec::{Decodable, Encodable, ErrorCode, Request};
 use shoal_metadata::{Image, Operation};
 
-use crate::connections::{Connections, Responder};
+use crate::connections::{Connections, PRODUCE_OF_KAFKAJS, Responder};
 use crate::data::{CLOSING_EPOCH, ProduceQuota};
 
 /// For so long a part may wait for a leader, or be tried again. That outlasts most failovers.
@@ -285,6 +285,31 @@ impl Job {
         let misdirected =
             self.parts.iter_mut().filter(|it| it.error() == Some(ErrorCode::NotLeaderOrFollower));
         misdirected.for_each(|part| part.state = State::LeftOut);
+    }
+
+    /// KafkaJS deals records without keys to other partitions when it repeats a send, so those that are stored would be committed twice.
+    /// A transaction's send with such a part and an error therefore fails for good. The job must be settled.
+    pub(super) fn fail_if_dealt_anew(&mut self, image: &Image) {
+        let may_be_stored_twice = |part: &Part| match &part.asked {
+            Some((id, Asked::Write(batch, _))) => {
+                !batch.all_keyed
+                    && matches!(
+                        part.error(),
+                        None | Some(ErrorCode::RequestTimedOut | ErrorCode::NotEnoughReplicasAfterAppend)
+                    )
+                    && image.topic(id.topic).is_some_and(|it| it.partitions.len() > 1)
+            }
+            _ => false,
+        };
+        if matches!(self.kind, Kind::Write { transactional_id: Some(_), .. })
+            && self.to.header.version == PRODUCE_OF_KAFKAJS
+            && self.errors().all(|it| it.is_retriable())
+            && self.parts.iter().any(may_be_stored_twice)
+        {
+            for part in self.parts.iter_mut().filter(|it| it.error().is_some()) {
+                part.state = State::Failed(ErrorCode::UnknownServerError);
+            }
+        }
     }
 
     /// The batches of a transaction's write that has failed for good. Its client will take all their sequences back.

@@ -16,7 +16,6 @@ mod job;
 mod tunnels;
 
 use std::collections::VecDeque;
-use std::net::IpAddr;
 
 use shoal_base::{BrokerId, Moment, Now, Recent, TransactionMessage, TunnelMessage, Version, earliest, mark};
 use shoal_partitions::{ConnectionId, ReplicaHandle};
@@ -25,7 +24,7 @@ use self::callers::Callers;
 pub(crate) use self::job::Job;
 use self::tunnels::Tunnels;
 use crate::Api;
-use crate::connections::Connections;
+use crate::connections::{ClientName, Connections};
 
 pub(crate) const SINCE: Version = Version::V13;
 /// One that is forgotten is refused, asks for metadata, and is noted again.
@@ -36,7 +35,7 @@ pub(crate) struct Gateway {
     tunnels: Tunnels,
     post: Post,
     /// The clients that were shown this broker. They are served even if they have only been taken for KafkaJS, and write otherwise.
-    shown: Option<Recent<(IpAddr, u32), (), MOST_SHOWN>>,
+    shown: Option<Recent<ClientName, (), MOST_SHOWN>>,
     /// The time of the last poll, if that left work for the next.
     behind_since: Option<Moment>,
 }
@@ -73,7 +72,7 @@ impl Gateway {
     pub fn recognise(&self, connection: ConnectionId, connections: &mut Connections) {
         if let Some(shown) = &self.shown
             && connections.profile(connection).may_have_been_shown_a_gateway()
-            && choice::name_of(connection, connections).is_some_and(|it| shown.get(&it).is_some())
+            && connections.client_name(connection).is_some_and(|it| shown.get(&it).is_some())
         {
             connections.note_shown_a_gateway(connection);
         }

@@ -27,6 +27,7 @@ impl Handler for ListGroupsRequest {
                 Err(error) => {
                     let response = ListGroupsResponse::default().with_error_code(error.code());
                     return api.connections.respond_with_shards(
+                        call.now.at,
                         call.to,
                         Listed::Groups,
                         error.code(),

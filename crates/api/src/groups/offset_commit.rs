@@ -46,7 +46,8 @@ impl Handler for OffsetCommitRequest {
         let image = call.replicas.image();
         let copier = Copier::read(image, &call.to.rights, &request.unknown_tagged_fields)
             .map_err(|failure| failure.code);
-        let is_copied = copier != Ok(Copier::Nobody);
+        let (is_copied, profile) =
+            (copier != Ok(Copier::Nobody), api.connections.profile(call.to.connection));
         for asked in &request.topics {
             let topic = copier.and(call.to.rights.topic(image, Operation::Read, &asked.name));
             // A mirror that has yet to hear of a promotion must not take a group back.
@@ -62,6 +63,8 @@ impl Handler for OffsetCommitRequest {
             for it in &asked.partitions {
                 let (offset, epoch) = (it.committed_offset, it.committed_leader_epoch);
                 let checked = topic.and_then(|topic| {
+                    // Sarama also repeats the epoch that it was given, which in a copy may show a lost history.
+                    let epoch = if topic.mirror.is_some() { epoch } else { profile.meant_epoch(epoch) };
                     position(topic, it.partition_index, offset, epoch, &it.committed_metadata)
                 });
                 let taken = checked.and_then(|(id, position)| {

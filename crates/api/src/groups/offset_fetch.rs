@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use shoal_base::PartitionId;
 use shoal_groups::{Answer, Partitions, Position, Question};
 use shoal_kafka_codec::ErrorCode;
 use shoal_kafka_codec::messages::offset_fetch_request::{OffsetFetchRequestGroup, OffsetFetchRequestTopics};
@@ -132,8 +133,10 @@ fn group(
             (!repeated).then(|| {
                 let epoch = id.and_then(|id| image.partition(id)).map_or(-1, |partition| partition.epoch.0);
                 // Sarama commits the epoch that it was given, however far it has read since.
-                let lost = id.zip(position).filter(|(id, it)| past_ends::is_of_lost_epoch(image, *id, it));
-                partition(position, if lost.is_some() { -1 } else { epoch })
+                let is_untrue = id.zip(position).is_some_and(|(id, it)| {
+                    past_ends::is_of_lost_epoch(image, id, it) || is_of_unused_epoch(image, id, it)
+                });
+                partition(position, if is_untrue { -1 } else { epoch })
                     .with_partition_index(index)
                     .with_error_code(partition_code(
                         code,
@@ -144,6 +147,16 @@ fn group(
         OffsetFetchResponseTopics::default().with_partitions(partitions.collect()).with_name(name)
     });
     response.with_topics(topics.collect())
+}
+
+/// Whether no record under the topic's name has had this epoch, as when a Go program leaves the field at zero. Java would ask where
+/// it ended, and go back to the start. If there may have been a namesake, that is what saves a group from skipping records.
+fn is_of_unused_epoch(image: &Image, id: PartitionId, position: &Position) -> bool {
+    position.leader_epoch < image.first_epochs.of(id.topic).0
+        && image.losses().raised == 0
+        && image
+            .topic(id.topic)
+            .is_some_and(|it| it.mirror.is_none() && !image.deleted_names().may_have_been_used(&it.name))
 }
 
 /// An epoch beyond the partition's is of a deleted topic, or of a lost history. A consumer that was told of it would take

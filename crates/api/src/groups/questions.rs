@@ -97,6 +97,7 @@ impl Groups {
         ask_peers: impl FnOnce(&mut Parts<Answer>, &mut ReplicaHandle),
         response: impl FnOnce(&Image, Vec<Answered>) -> ListGroupsResponse + Send + 'static,
     ) {
+        let asked_at = call.now.at;
         let put = |parts: &mut Parts<Answer>| {
             if parts.is_busy() {
                 return parts.refuse(Refusal::Busy.into());
@@ -105,9 +106,9 @@ impl Groups {
             parts.charge(bytes);
             ask_peers(parts, call.replicas);
         };
-        self.inquiries.begin(call.to, put, |image, answers, to, connections| {
+        self.inquiries.begin(call.to, put, move |image, answers, to, connections| {
             let response = response(image, answers);
-            connections.respond_with_shards(to, Listed::Groups, response.error_code, &response)
+            connections.respond_with_shards(asked_at, to, Listed::Groups, response.error_code, &response)
         });
     }
 

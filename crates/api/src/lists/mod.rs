@@ -6,9 +6,10 @@
 //! and the sum may name something twice. Shoal's own tools [can tell a gap](UNLISTED_TAG), and are always answered.
 //!
 //! A client no longer asks a broker that has stopped. So the others must know of that, and of the shards that they have got from it:
-//! a list waits for a read index.
+//! a list waits for a read index. Nor does it ask one [that it has not been told of](told_brokers).
 
 mod peers;
+mod told_brokers;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -20,12 +21,18 @@ use shoal_metadata::{Image, Partition, Topic};
 use shoal_status::UNLISTED_TAG;
 
 pub(crate) use self::peers::PeerLists;
+use self::told_brokers::Told;
+pub(crate) use self::told_brokers::ToldBrokers;
 use crate::admin::ReadIndexNeed;
 use crate::connections::Connections;
 use crate::handler::Call;
 
 /// A client asks all brokers at once, and asks one that is away again within a second.
 const GATHERED_WITHIN: Duration = Duration::from_secs(2);
+
+/// A broker that is up has answered a list by then, even if it has waited for a read index in vain. A refusal waits so long for a
+/// client that [keeps only the last error](crate::connections::ClientProfile::keeps_only_last_error).
+pub(crate) const ANSWERED_WITHIN: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Listed {
@@ -66,6 +73,7 @@ pub(crate) struct Cover {
 #[derive(Default)]
 pub(crate) struct Lists {
     shares: [Option<Share>; 2],
+    pub told: Told,
 }
 
 /// This broker's part of one list.

@@ -117,7 +117,13 @@ impl Handler for ListTransactionsRequest {
             Ok(cover) => cover,
             Err(error) => {
                 let response = ListTransactionsResponse::default().with_error_code(error.code());
-                return api.connections.respond_with_shards(call.to, listed, error.code(), &response);
+                return api.connections.respond_with_shards(
+                    call.now.at,
+                    call.to,
+                    listed,
+                    error.code(),
+                    &response,
+                );
             }
         };
         let Call { now, replicas, to } = call;
@@ -135,7 +141,7 @@ impl Handler for ListTransactionsRequest {
             },
             move |image, answers, to, connections| {
                 let response = list(image, &to.rights, &self, unix_ms, answers);
-                connections.respond_with_shards(to, listed, response.error_code, &response);
+                connections.respond_with_shards(now.at, to, listed, response.error_code, &response);
             },
         );
     }

@@ -127,10 +127,11 @@ impl Handler for TxnOffsetCommitRequest {
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
         let Call { now, replicas, to } = call;
         let (image, mut positions, mut errors) = (replicas.image(), Committed::new(), Vec::new());
+        let profile = api.connections.profile(to.connection);
         for asked in &self.topics {
             let topic = to.rights.topic(image, Operation::Read, &asked.name);
             for it in &asked.partitions {
-                let (offset, epoch) = (it.committed_offset, it.committed_leader_epoch);
+                let (offset, epoch) = (it.committed_offset, profile.meant_epoch(it.committed_leader_epoch));
                 let checked = topic.and_then(|topic| {
                     let (id, new) =
                         position(topic, it.partition_index, offset, epoch, &it.committed_metadata)?;

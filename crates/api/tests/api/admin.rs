@@ -171,3 +171,15 @@ fn sarama_gets_an_undecodable_answer_where_others_are_told_that_no_controller_an
         assert_eq!(cluster.closed, []);
     }
 }
+
+#[test]
+fn a_client_that_is_not_known_to_read_errors_gets_no_description_without_a_controller() {
+    for (software, is_told) in [("kafka-python", None), ("new", None), ("librdkafka", Some(true))] {
+        let mut cluster = Cluster::new(1);
+        let client = cluster.connect(0);
+        cluster.call(client, 3, &ApiVersionsRequest::default().with_client_software_name(software.into()));
+        cluster.silent = true;
+        cluster.send(client, 2, &DescribeConfigsRequest::default());
+        assert_eq!((cluster.is_told(client), cluster.closed.is_empty()), (is_told, is_told.is_some()));
+    }
+}

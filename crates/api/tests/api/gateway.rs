@@ -58,11 +58,23 @@ fn every_broker_shows_kafkajs_the_same_one_leader_and_other_clients_the_true_one
         shown[0][0]
     };
     let gateways = Vec::from_iter((0..32).map(&mut shown_to));
-    assert!(gateways.contains(&0) && gateways.contains(&1) && !gateways.contains(&2), "{gateways:?}");
+    assert!((0..3).all(|it| gateways.contains(&it)), "{gateways:?}");
 
     assert_eq!(leaders(&mut cluster, client, 7), [0, 1]);
     cluster.call(client, 0, &ApiVersionsRequest::default());
     assert_eq!(leaders(&mut cluster, client, 6), [0, 1], "it has greeted as kafka-go does");
+}
+
+#[test]
+fn a_clients_gateway_stays_wherever_the_leaders_move() {
+    let mut cluster = spread(Cluster::new(2).upgraded());
+    let clients = Vec::from_iter((0..32).map(|host| cluster.connect_from(0, origin(host, false))));
+    let shown = |cluster: &mut Cluster| Vec::from_iter(clients.iter().map(|&it| leaders(cluster, it, 6)));
+    let before = shown(&mut cluster);
+    for (index, leader) in [(0, 2), (1, 2), (1, 0)] {
+        cluster.elect(index, leader);
+        assert_eq!(shown(&mut cluster), before);
+    }
 }
 
 #[test]
@@ -88,7 +100,7 @@ fn a_client_that_is_taken_for_kafkajs_is_served_in_its_own_versions() {
     let mut cluster = spread(Cluster::new(2).upgraded());
     let client = cluster.connect(0);
     let gateway = leaders(&mut cluster, client, 6)[0];
-    let (client, index) = (cluster.connect(gateway as usize), 1 - gateway);
+    let (client, index) = (cluster.connect(gateway as usize), i32::from(gateway == 0));
     assert_eq!(outcomes(&cluster.call(client, 3, &produce(&[(index, &small())]))), [(0, 0)]);
     assert_eq!(fetched(&cluster.call(client, 4, &fetch(&[(index, 0)]))), [(index, 0, vec![0])]);
 }

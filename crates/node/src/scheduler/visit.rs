@@ -166,7 +166,7 @@ impl<S: Socket> Scheduler<S> {
                     }
                     request.is_followed = connection.socket.has_input() || connection.socket.is_lent();
                     request.was_sent_ahead = connection.has_sent_ahead;
-                    self.outages.note(now, connection.id, &connection.socket, &mut request);
+                    self.outages.note(now, connection, &mut request);
                     let is_dear = request.decoded_memory() >= MANY_FIELDS;
                     let debt = if is_dear { self.wait_of_long_list(now, key.tenant) } else { Duration::ZERO };
                     let connection = &mut self.connections[key.slot];

@@ -186,6 +186,12 @@ impl Replicas {
         self.cx.broker.links.is_down(broker)
     }
 
+    /// Of another broker. Once peers have fallen silent and no controller fences them, only those that are heard are known to be up.
+    pub fn may_be_down_unfenced(&self, broker: BrokerId) -> bool {
+        let lost = &self.contact.lost_peers;
+        !lost.is_empty() && (lost.contains(&broker) || !self.cx.broker.links.is_up(broker))
+    }
+
     /// Those that [`Self::next_notice`] is about to give.
     pub fn coming_notices(&self) -> impl Iterator<Item = &Notice> {
         self.cx.notices.iter()

@@ -316,3 +316,22 @@ fn large_answers_that_had_to_wait_are_built_one_a_poll_and_others_with_their_req
     assert_eq!(answers_to_large_questions(0), [(2, 1), (1, 1), (1, 1)]);
     assert_eq!(answers_to_large_questions(2), [(4, 0), (0, 0), (0, 0)]);
 }
+
+#[test]
+fn an_epoch_that_the_topic_never_had_is_handed_on_only_if_it_may_be_a_namesakes() {
+    for (has_namesake, software, told) in [(false, "kgo", -1), (true, "kgo", 0), (true, "sarama", -1)] {
+        let mut cluster = cluster(1);
+        if has_namesake {
+            cluster.commit([Record::TopicDeleted(TopicId(0))]);
+            cluster.create(TOPIC, Uuid::from_u128(9), 1);
+        }
+        let topic = cluster.image.topic_named(TOPIC).unwrap().id;
+        cluster.commit([Record::TopicBegan(topic, shoal_base::LeaderEpoch(1))]);
+        let (client, mut request) = (cluster.connect(0), commit(&[(0, 5)]));
+        cluster.call(client, 3, &ApiVersionsRequest::default().with_client_software_name(software.into()));
+        request.topics[0].partitions[0].committed_leader_epoch = 0;
+        cluster.call(client, 9, &request);
+        let partition = &cluster.ask(0, 7, &fetch_all()).topics[0].partitions[0];
+        assert_eq!((partition.committed_offset, partition.committed_leader_epoch), (5, told), "{software}");
+    }
+}

@@ -173,6 +173,44 @@ fn no_peer_is_asked_for_a_list_before_cluster_version_12() {
     assert_eq!(lists(&mut cluster, java), [Err(NotCoordinator); 2]);
 }
 
+fn greeted_as(cluster: &mut Cluster, software: &'static str) -> Client {
+    let client = cluster.connect(0);
+    cluster.call(client, 3, &ApiVersionsRequest::default().with_client_software_name(software.into()));
+    client
+}
+
+#[test]
+fn the_older_call_of_librdkafka_hears_a_refusal_after_the_other_brokers_have_answered() {
+    for (version, waits) in [(0, true), (4, false)] {
+        let cluster = &mut cluster();
+        let client = greeted_as(cluster, "librdkafka");
+        cluster.hand_over(cluster.home_of_group(), Some(1));
+        cluster.send(client, version, &ListGroupsRequest::default());
+        if waits {
+            cluster.wait(2500);
+            assert!(cluster.frame(client).is_none());
+            cluster.wait(600);
+        }
+        let code = cluster.receive::<ListGroupsRequest>(client, version).unwrap().error_code;
+        assert_eq!(outcome(code), Err(NotCoordinator));
+    }
+}
+
+#[test]
+fn kafka_python_is_hung_up_on_once_if_it_was_not_told_of_a_broker() {
+    for (is_added, is_same_connection) in [(false, true), (true, true), (true, false)] {
+        let cluster = &mut cluster();
+        let first = greeted_as(cluster, "kafka-python");
+        cluster.call(first, 9, &MetadataRequest::default());
+        cluster.commit(is_added.then(|| Record::BrokerRegistered(crate::cluster::registration(3).into())));
+        let lister = if is_same_connection { first } else { greeted_as(cluster, "kafka-python") };
+        cluster.send(lister, 4, &ListGroupsRequest::default());
+        assert_eq!(cluster.closed.contains(&lister.id), is_added);
+        let again = greeted_as(cluster, "kafka-python");
+        assert_eq!(lists(cluster, again), [Ok(0); 2]);
+    }
+}
+
 #[test]
 fn a_client_that_may_overlook_the_error_of_a_list_gets_no_list() {
     for (version, software, is_told) in
@@ -234,4 +272,27 @@ fn a_new_coordinator_describes_the_partitions_that_were_not_written_down() {
         let topics = cluster.ask(1, 0, &request).transaction_states.remove(0).topics;
         assert_eq!(Vec::from_iter(topics.into_iter().flat_map(|it| it.partitions)), [0, 2]);
     });
+}
+
+#[test]
+fn a_send_of_kafkajs_fails_for_good_if_only_some_records_without_keys_are_stored() {
+    for (key, error) in [(None, UnknownServerError), (Some(&b"k"[..]), NotLeaderOrFollower)] {
+        let cluster = &mut cluster();
+        let producer = Producer::new(cluster, Explicit);
+        added(&cluster.ask(0, 3, &producer.adding(vec![0, 1]))).unwrap();
+        cluster.hand_over(partition(1), None);
+        let (mut builder, ProducerEpoch { id: producer, epoch }) =
+            (shoal_records::BatchBuilder::default(), producer.me);
+        builder.push(1, key, Some(b"v"));
+        let mut records = builder.finish(Codec::None, Some(Sequence { producer, epoch, first: 0, last: 0 }));
+        records.set_transactional();
+        let mut bytes = records.to_vec();
+        bytes[12..16].fill(0); // the leader's epoch
+        let request = produce(&[(0, &bytes), (1, &bytes)]).with_transactional_id(Some(id()));
+        let client = cluster.connect(0);
+        cluster.send(client, 7, &request.with_timeout_ms(5000));
+        cluster.wait(4000);
+        let answers = crate::produce::outcomes(&cluster.receive::<ProduceRequest>(client, 7).unwrap());
+        assert_eq!(answers, [(0, 0), (error.code(), -1)]);
+    }
 }
