@@ -96,6 +96,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [sharding](sharding.md): a data plane for each core, which was built, measured and left out.
 - [scale](scale.md): each bottleneck on the way to 300 and 1,000 brokers.
 - [where-the-time-goes](where-the-time-goes.md): the main job at full size, phase by phase, beside the limit of its machines.
+- [full-size-in-turn](full-size-in-turn.md): the same job with 0.5.0 and its successor in turn, packets by kind, and what stands in the way now.
 - [starved-voters](starved-voters.md): why a thousand brokers went without a controller, and elections that get on without CPU.
 - [io-uring](io-uring.md): tried, and removed.
 

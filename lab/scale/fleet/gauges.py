@@ -15,6 +15,7 @@ from pathlib import Path
 
 from accounts import Accounts
 from cluster import Broker
+from segments import Segments
 
 # Nobody listens here, so the other kernel answers at once with a reset.
 CLOSED_PORT = 9089
@@ -38,6 +39,8 @@ class Gauges:
         if accounts_s:
             gauges.append((Accounts(folder).since_last, accounts_s))
         self.threads = [threading.Thread(target=self.repeat, args=gauge) for gauge in gauges]
+        if accounts_s:
+            self.threads.append(threading.Thread(target=self.count_segments))
 
     def __enter__(self):
         for thread in self.threads:
@@ -57,6 +60,15 @@ class Gauges:
                     self.by_second[int(second)][name].append(round(value, 2))
             if every_s:
                 self.over.wait(every_s - self.plan.second() % every_s)
+
+    def count_segments(self) -> None:
+        """Only over the first period, since reading thousands of sockets takes a moment."""
+        segments, (begin, end) = Segments(), next(iter(self.plan.scenario["periods"].values()))
+        for second in begin, end:
+            if self.over.wait(max(second - self.plan.second(), 0)):
+                return
+            for name, count in segments.since_last().items():
+                self.by_second[begin][name].append(count)
 
     def knock(self, address=None):
         began = time.monotonic()

@@ -72,6 +72,8 @@ class Run:
         each_machine = lambda name: sorted(
             statistics.mean(self.readings(name, seconds, [machine]) or [0]) for machine in self.machines
         )
+        first = (machine["gauges"].get(str(seconds.start), {}) for machine in self.machines)
+        kinds = {name for gauges in first for name in gauges if name.startswith("sent ")}
         writes = max(sum(count for _, count in waits), 1)
         return {
             "p50_ms": percentile_ms(waits, 50),
@@ -82,6 +84,9 @@ class Run:
             "short_percent": round(statistics.mean([view["short_percent"] for view in views] or [0]), 2),
             "cpu_us_per_msg": round(sum(self.readings("brokers_cpu_s", seconds)) * 1e6 / writes, 1),
             "packets_per_msg": round(sum(self.readings("packets", seconds)) / writes, 2),
+            "packets_by_kind": {
+                name.removeprefix("sent "): round(sum(self.readings(name, seconds)) / writes, 2) for name in sorted(kinds)
+            },
             "round_trip_ms": spread(self.readings("round_trip_ms", seconds)),
             "knocks_lost": len(self.readings("knocks_lost", seconds)),
             "sync_ms": spread(self.readings("sync_ms", seconds)),
