@@ -317,6 +317,11 @@ impl Api {
                 return self.connections.refuse_unmistakably(to);
             }
         }
+        if matches!(to.header.key, ApiKey::ListGroups | ApiKey::ListTransactions)
+            && self.lists.told.take_if_short(now.at, &to, replicas.image(), &mut self.connections)
+        {
+            return self.connections.close(connection, Reason::BrokerOverlooked);
+        }
         match probe {
             Some(probe) => self.run_after(probe, request.handler, to),
             None => self.run(request.handler, Call { now, replicas, to }),
@@ -576,9 +581,9 @@ impl Api {
         ])
     }
 
-    /// How long after one poll the driver should let inputs gather for the next.
-    pub fn pace(&self, now: Moment) -> Duration {
-        self.pace.wait(now)
+    /// How long after one poll the driver should let inputs gather for the next. With many producers it may wish for more.
+    pub fn pace(&self, now: Moment, wished: Duration) -> Duration {
+        self.pace.wait(now, wished)
     }
 
     /// Whether the driver should leave syncs to another thread, and go on with its turns meanwhile.
