@@ -117,6 +117,16 @@ impl Rack {
         (self.silent_alone >= BEAT * 2 + self.allowance).then(|| (self.allowance / 2).max(BEAT))
     }
 
+    /// For the log, once it is found dark.
+    pub fn account(&self, hearing: &Hearing) -> String {
+        let (alone, allowance, lull) = (self.silent_alone, self.allowance, hearing.longest_lull());
+        format!(
+            "a rack has been silent for {alone:.0?} while others answered, of which the network explains {allowance:.0?}; \
+             its round trip is {:.0?}, and the longest lull of late was {lull:.0?}",
+            self.round_trip.mean
+        )
+    }
+
     pub fn excuse(&mut self, now: Moment, blind: Duration) {
         self.unanswered.iter_mut().for_each(|it| it.since = (it.since + blind).min(now));
     }

@@ -66,6 +66,12 @@ impl FailureMonitor {
         let is_news =
             report.brokers.iter().any(|&(it, grade)| grade.condemns() && !condemned(&self.report, it))
                 || report.racks.iter().any(|it| it.1 == RackGrade::Dark && !self.report.racks.contains(it));
+        for &(member, _) in report.racks.iter().filter(|it| it.1 == RackGrade::Dark) {
+            if !self.report.racks.contains(&(member, RackGrade::Dark)) {
+                let name = rack_of(&self.image, member);
+                tracing::info!(rack = name, network = ?self.network, "{}", self.racks[name].account(&self.hearing));
+            }
+        }
         self.report = report;
         if is_news {
             for (id, &echo) in &self.echoes {
