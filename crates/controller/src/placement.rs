@@ -54,15 +54,7 @@ pub fn place(layout: &mut Layout, growing: Option<&Topic>, count: u32, copies: u
     let whole = count as usize + growing.map_or(0, |topic| topic.partitions.len());
     let cells = Cells::of(layout);
     let prefers_leaders = cells.are_several() && can_bear_a_gap(layout, copies as u32);
-    // Several leaders of a topic on each of fewer brokers give its clients fewer and busier connections.
-    let fits = |each: &u32| prefers_leaders && count / each >= 3 && can_bear_a_gap(layout, each * copies as u32);
-    let each = (2..=3).rev().find(fits).unwrap_or(1);
-    let dealt = deal_leaders(layout, &cells, &mut shares, count.div_ceil(each), layout.leads_in_every_rack(whole));
-    let mut leaders = Vec::from_iter(dealt.iter().copied().cycle().take(count as usize));
-    for &again in &leaders[dealt.len()..] {
-        shares[again].copies += 1;
-        shares[again].firsts += 1;
-    }
+    let mut leaders = deal_leaders(layout, &cells, &mut shares, count, layout.leads_in_every_rack(whole));
     if growing.is_none() {
         begin_elsewhere(layout, &cells, &mut leaders);
     }
