@@ -51,6 +51,8 @@ pub struct Rack {
     pub machines: u32,
     pub is_ours: bool,
     pub round_trip: Smoothed,
+    /// Of the answers that no other has overtaken. Its voters are asked most often, and are often its slowest.
+    quickest_trip: Smoothed,
     turn: usize,
     sentinel_asked: Option<Moment>,
     /// When we sent the latest of the pings that it has answered.
@@ -80,7 +82,14 @@ impl Rack {
         self.silent_alone >= BEAT * 2 && pinged + BEAT * 2 < self.answered_up_to
     }
 
-    pub fn handle_pong(&mut self, now: Moment, pinged: Moment, hearing: &mut Hearing) {
+    /// `is_timed` if neither end's process has held it up.
+    pub fn handle_pong(&mut self, now: Moment, pinged: Moment, is_timed: bool, hearing: &mut Hearing) {
+        if is_timed {
+            self.round_trip.sample(now - pinged);
+            if pinged > self.answered_up_to {
+                self.quickest_trip.sample(now - pinged);
+            }
+        }
         self.answered_up_to = self.answered_up_to.max(pinged.min(now));
         if let Some(question) = self.unanswered.filter(|_| self.can_go_dark()) {
             let lull = hearing.lulls.at(now);
@@ -102,8 +111,9 @@ impl Rack {
         if question.is_some() {
             let of_machines = self.round_trip.bound().max(network.of_a_rack()) / (self.machines - 1);
             let of_uplink = RoundTrip::of(Duration::ZERO, hearing.longest_lull()).spike;
-            self.allowance = self.round_trip.mean.max(of_machines).max(of_uplink);
-            self.are_spikes_single = network.spike > hearing.longest_lull() * SPIKE_OVER_LULL;
+            self.allowance = self.quickest_trip.mean.max(of_machines).max(of_uplink);
+            let spike = self.round_trip.bound().saturating_sub(self.quickest_trip.bound()).max(network.spike);
+            self.are_spikes_single = spike > hearing.longest_lull() * SPIKE_OVER_LULL;
         }
     }
 
@@ -122,8 +132,8 @@ impl Rack {
         let (alone, allowance, lull) = (self.silent_alone, self.allowance, hearing.longest_lull());
         format!(
             "a rack has been silent for {alone:.0?} while others answered, of which the network explains {allowance:.0?}; \
-             its round trip is {:.0?}, and the longest lull of late was {lull:.0?}",
-            self.round_trip.mean
+             its quickest round trip is {:.0?}, and the longest lull of late was {lull:.0?}",
+            self.quickest_trip.mean
         )
     }
 

@@ -181,10 +181,7 @@ impl FailureMonitor {
         let is_prompt = watch.handle_pong(now, from.incarnation, pinged, stall, self.network.longest);
         let were_we_awake = pinged >= self.woke && now - self.reviewed <= BEAT * 2;
         if let Some(rack) = self.racks.get_mut(rack_of(&self.image, from.id)) {
-            rack.handle_pong(now, pinged, &mut self.hearing);
-            if is_prompt && were_we_awake {
-                rack.round_trip.sample(now - pinged);
-            }
+            rack.handle_pong(now, pinged, is_prompt && were_we_awake, &mut self.hearing);
         }
         if is_prompt && were_we_awake {
             network.sample(now, from.id, now - pinged);
