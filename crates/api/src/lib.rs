@@ -586,16 +586,19 @@ impl Api {
         self.pace.hands_syncs_over(now)
     }
 
-    /// To be called once a turn. `times` is asked at most ten times a second, and only while there are writes.
-    pub fn review_pace(
-        &mut self,
-        now: Moment,
-        replicas: &ReplicaHandle,
-        times: impl FnOnce() -> ThreadTimes,
-    ) {
-        if self.pace.is_review_due(now) {
-            self.pace.review(now, times(), replicas);
-        }
+    /// The same between two small frames of a link whose packets queue.
+    pub fn longest_gap(&self, now: Moment) -> Duration {
+        self.pace.longest_gap(now)
+    }
+
+    /// To be asked once a turn. It is so at most ten times a second, and only while there are writes.
+    pub fn is_pace_due(&self, now: Moment) -> bool {
+        self.pace.is_review_due(now)
+    }
+
+    /// `gap` is for how long the typical link gathers.
+    pub fn review_pace(&mut self, now: Moment, replicas: &ReplicaHandle, times: ThreadTimes, gap: Duration) {
+        self.pace.review(now, times, replicas, self.fetches.consumers() as u32, gap);
     }
 
     /// A proposal that is lost is made again with the next image, or for the next controller.

@@ -289,6 +289,8 @@ impl DataPlane {
         self.handle_writes(now);
         self.replicas.settle(now);
         self.api.poll(now, self.replicas.handle(), &mut self.from_api);
+        let gap = if self.is_shedding { Duration::ZERO } else { self.api.longest_gap(now.at) };
+        self.replicas.set_longest_gap(gap);
         self.replicas.poll(now, &mut self.from_replicas, &mut self.for_links);
         let gathers = !self.pace(now.at).is_zero();
         mark!("node: a turn lets work gather for the next", if gathers);
@@ -385,7 +387,10 @@ impl DataPlane {
 
     /// See [`Api::review_pace`].
     pub fn review_pace(&mut self, now: Moment, times: impl FnOnce() -> api::ThreadTimes) {
-        self.api.review_pace(now, self.replicas.handle(), times);
+        if self.api.is_pace_due(now) {
+            let gap = self.replicas.switchboard().mean_gap();
+            self.api.review_pace(now, self.replicas.handle(), times(), gap);
+        }
         self.replicas.give_back();
     }
 

@@ -158,6 +158,11 @@ impl Partitions {
         self.handle.deciders.syncs.clone()
     }
 
+    /// See [`Switchboard::set_longest_gap`].
+    pub fn set_longest_gap(&mut self, gap: std::time::Duration) {
+        self.switchboard.set_longest_gap(gap);
+    }
+
     pub fn switchboard(&self) -> &Switchboard {
         &self.switchboard
     }
@@ -185,7 +190,7 @@ impl Partitions {
 
     /// That, or when the replicas at home must be polled.
     pub fn deadline(&self) -> Option<Moment> {
-        earliest([self.requests_due(), self.handle.deciders.deadline()])
+        earliest([self.requests_due(), self.handle.deciders.deadline(), self.switchboard.deadline()])
     }
 
     /// The ends that threads must drive while the deciders are away.

@@ -26,7 +26,7 @@ pub(crate) use gaps::Gaps;
 pub(crate) use given_up::GivenUp;
 pub(crate) use kafkajs_warnings::KafkajsWarnings;
 pub(crate) use lookups::AskedOffsets;
-pub(crate) use pace::Pace;
+pub(crate) use pace::{Pace, Trickles};
 pub(crate) use produce::{Produce, Produces};
 pub(crate) use producer_nudges::ProducerNudges;
 pub(crate) use recompression::Recompressing;

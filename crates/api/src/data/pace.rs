@@ -26,6 +26,19 @@ const ENOUGH: u32 = 8;
 /// trickles then take less of it from writers.
 const TURNS_A_TRICKLE: u32 = 4;
 const MOST_BETWEEN_TRICKLES: Duration = Duration::from_millis(30);
+/// But one that is late, as its packets queue, may be answered as seldom as this.
+const MOST_BETWEEN_QUEUED_TRICKLES: Duration = Duration::from_millis(250);
+/// A write crosses links three times, and waits for most of a gap each time.
+const GAPS_A_WRITE: u32 = 2;
+/// The longest gap on a link, in the longest waits between turns.
+const WAITS_A_GAP: u32 = 4;
+
+/// The bounds of the time between two small responses to one consumer.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Trickles {
+    pub least: Duration,
+    pub most: Duration,
+}
 
 #[derive(Default)]
 pub(crate) struct Pace {
@@ -36,7 +49,10 @@ pub(crate) struct Pace {
     turns: u32,
     producers: FxHashSet<ConnectionId>,
     wait: Duration,
-    between_trickles: Duration,
+    between_trickles: Trickles,
+    longest_gap: Duration,
+    /// For how long the typical link gathers.
+    gap: Duration,
     hands_syncs_over: bool,
     shortage: Shortage,
 }
@@ -48,7 +64,7 @@ impl Pace {
     }
 
     pub fn note_wait(&mut self, wait: Duration) {
-        self.shortage.note_wait(wait);
+        self.shortage.note_wait(wait, self.gap * GAPS_A_WRITE);
     }
 
     pub fn stretched_gatherings(&self) -> u64 {
@@ -65,7 +81,14 @@ impl Pace {
     }
 
     /// `times` are the data thread's since it began.
-    pub fn review(&mut self, now: Moment, times: ThreadTimes, replicas: &ReplicaHandle) {
+    pub fn review(
+        &mut self,
+        now: Moment,
+        times: ThreadTimes,
+        replicas: &ReplicaHandle,
+        consumers: u32,
+        gap: Duration,
+    ) {
         let (elapsed, settings) = (now - self.window_start, replicas.image().settings());
         let limit = self.shortage.review(times.since(self.thread_times), elapsed, settings);
         let (producers, partners) = (self.producers.len() as u32, replicas.partners().len() as u32);
@@ -74,17 +97,32 @@ impl Pace {
         self.wait = worthwhile.min(limit);
         // One producer's writes seldom overlap, so a hand-over would only delay them.
         self.hands_syncs_over = self.shortage.has_cpu_to_spare && producers > 1;
-        self.between_trickles = match worthwhile {
+        let least = match worthwhile {
             Duration::ZERO => Duration::ZERO,
             _ => MOST_BETWEEN_TRICKLES.min(worthwhile.max(elapsed / self.turns.max(1)) * TURNS_A_TRICKLE),
         };
+        let may_stretch =
+            !worthwhile.is_zero() && settings.longest_congested_gathering >= settings.longest_gathering;
+        (self.between_trickles, self.longest_gap) = (Trickles { least, most: least }, Duration::ZERO);
+        if may_stretch {
+            let enough = elapsed / self.requests.max(1) * ENOUGH;
+            self.between_trickles.most = MOST_BETWEEN_QUEUED_TRICKLES.min(enough.saturating_mul(consumers));
+            // A write meets fewer gaps than turns, so each may be a larger share of its producer's time.
+            let longest = settings.longest_congested_gathering * WAITS_A_GAP;
+            self.longest_gap = wait_for(self.requests, 2 * producers, partners, elapsed, longest);
+        }
+        self.gap = gap;
         (self.window_start, self.thread_times, self.requests, self.turns) = (now, times, 0, 0);
         self.producers.clear();
     }
 
     /// Zero unless there are many producers. It needs no shortage, since it spares the consumers' CPU as well.
-    pub fn between_trickles(&self, now: Moment) -> Duration {
-        if self.is_current(now) { self.between_trickles } else { Duration::ZERO }
+    pub fn between_trickles(&self, now: Moment) -> Trickles {
+        if self.is_current(now) { self.between_trickles } else { Trickles::default() }
+    }
+
+    pub fn longest_gap(&self, now: Moment) -> Duration {
+        if self.is_current(now) { self.longest_gap } else { Duration::ZERO }
     }
 
     pub fn wait(&self, now: Moment) -> Duration {

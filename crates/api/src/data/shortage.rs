@@ -75,10 +75,11 @@ pub(super) struct Shortage {
 }
 
 impl Shortage {
-    /// A write took this long from its append to its acknowledgement.
-    pub fn note_wait(&mut self, wait: Duration) {
+    /// A write took this long from its append to its acknowledgement, of which links may have gathered for so long.
+    pub fn note_wait(&mut self, wait: Duration, on_links: Duration) {
         let shortest = *self.shortest_wait.insert(self.shortest_wait.map_or(wait, |it| it.min(wait)));
-        self.majority += if wait - shortest > USUAL_QUEUEING.max(self.limit * SHARE) { 1 } else { -1 };
+        self.majority +=
+            if wait - shortest > on_links + USUAL_QUEUEING.max(self.limit * SHARE) { 1 } else { -1 };
     }
 
     /// Takes the thread's times in the `elapsed` since the last review. Returns the longest that work may gather from now on.
@@ -130,7 +131,7 @@ mod tests {
         };
         let mut limit = shortage.limit;
         for _ in 0..reviews {
-            waits_ms.iter().for_each(|&wait| shortage.note_wait(ms(wait) + limit * 4));
+            waits_ms.iter().for_each(|&wait| shortage.note_wait(ms(wait) + limit * 4, Duration::ZERO));
             let (ran, waited) = thread(limit);
             let (ran, waited_for_a_core) = (WINDOW.mul_f64(ran), WINDOW.mul_f64(waited));
             let times = ThreadTimes { ran, waited_for_a_core, has_helpers: false };

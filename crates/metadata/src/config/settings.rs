@@ -442,7 +442,7 @@ impl Settings {
             name: "gather.congested.max.us",
             kind: Long,
             default: "4000",
-            doc: "How far gather.max.us may stretch while most writes wait in queues anyway. A lower value than that turns this off.",
+            doc: "How far gather.max.us may stretch while most writes wait in queues anyway. A link whose packets queue gathers for up to four times as long. A lower value than gather.max.us turns both off, and the spacing of late consumers.",
             set: |settings, value| {
                 between(value, 0, 20_000)
                     .map(|us| settings.longest_congested_gathering = Duration::from_micros(us))

@@ -6,6 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use shoal_base::{BrokerId, Decider, Frame, Moment, mark};
 
+use super::beat::Beat;
 use super::interpreter::Interpreter;
 use super::sections::{self, Address};
 use crate::link::{BadFrame, FrameWriter, is_joinable};
@@ -22,8 +23,9 @@ pub struct Line {
     pub gauges: Arc<Gauges>,
     /// While a frame is arriving: when its sender was last told so, or else when it began.
     receiving: Option<Moment>,
-    /// This turn's frames.
+    /// The frames that have gathered since it was last written.
     pub outbox: Vec<Frame>,
+    pub beat: Beat,
     /// How many deciders have left it.
     pub left: usize,
 }
@@ -47,7 +49,16 @@ impl Line {
             (_, None) => Form::Interpreted(Box::new(Interpreter::new(deciders))),
             (_, Some(theirs)) => Form::Sections { groups: deciders.max(theirs) },
         };
-        Self { peer, deciders, form, gauges: Arc::default(), receiving: None, outbox: Vec::new(), left: 0 }
+        Self {
+            peer,
+            deciders,
+            form,
+            gauges: Arc::default(),
+            receiving: None,
+            outbox: Vec::new(),
+            beat: Beat::default(),
+            left: 0,
+        }
     }
 
     /// How many each decider has.
@@ -58,16 +69,20 @@ impl Line {
         }
     }
 
-    /// Hands `each` a decider, one of its channels, and the messages for that.
+    /// Hands `each` a decider, one of its channels, and the messages for that. `polled_at` is when the last turn ended.
     pub fn split(
         &mut self,
         now: Moment,
+        polled_at: Moment,
         mut frame: Bytes,
         holder: usize,
         mut each: impl FnMut(usize, usize, Bytes),
     ) -> Result<(), BadFrame> {
         self.receiving = None;
         self.gauges.note_heard(now);
+        if self.beat.hear(now, now - polled_at, &frame)? {
+            return Ok(());
+        }
         match &mut self.form {
             Form::Plain => each(0, 0, frame),
             Form::Interpreted(interpreter) => {

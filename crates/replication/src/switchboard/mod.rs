@@ -4,6 +4,7 @@
 //! read barrier. The switchboard greets, splits each frame into [sections], and joins those of one turn. So it works for each
 //! section, and never reads a batch. A link ends for all deciders when any hangs up, and only the first dials and judges peers.
 
+mod beat;
 mod interpreter;
 mod line;
 mod partners;
@@ -16,10 +17,11 @@ mod tests;
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
-use shoal_base::{BrokerId, Decider, Now, PartitionId, Sender, Version};
+use shoal_base::{BrokerId, Decider, Frame, Moment, Now, PartitionId, Sender, Version, earliest};
 use shoal_metadata::{Delta, Image, Issued, Request};
 
 use self::line::Line;
@@ -43,6 +45,10 @@ pub struct Switchboard {
     lines: FxHashMap<LinkId, Line>,
     /// The lines whose outboxes may have frames.
     to_flush: Vec<LinkId>,
+    /// The longest that any of them may [gather](beat), and when the first that does is due.
+    longest_gap: Duration,
+    flush_at: Option<Moment>,
+    polled_at: Moment,
     /// The bulk connections that are being dialled, and those that are open, each with its decider.
     bulk_dials: Vec<(SocketAddr, usize)>,
     bulk: FxHashMap<LinkId, usize>,
@@ -70,6 +76,9 @@ impl Switchboard {
             strangers: FxHashMap::default(),
             lines: FxHashMap::default(),
             to_flush: Vec::new(),
+            longest_gap: Duration::ZERO,
+            flush_at: None,
+            polled_at: Moment::START,
             bulk_dials: Vec::new(),
             bulk: FxHashMap::default(),
             read_indexes: ReadIndexes::default(),
@@ -96,7 +105,7 @@ impl Switchboard {
     }
 
     /// The links whose backlogs are to be [noted](crate::Deliveries::note_backlog) now.
-    pub fn due_for_a_look(&self, now: shoal_base::Moment) -> Vec<(BrokerId, LinkId)> {
+    pub fn due_for_a_look(&self, now: Moment) -> Vec<(BrokerId, LinkId)> {
         let due = self.common.deliveries.due_for_a_look(now);
         let lines = self.lines.iter().take_while(|_| !due.is_empty());
         lines.map(|(&link, line)| (line.peer, link)).filter(|(peer, _)| due.contains(peer)).collect()
@@ -126,7 +135,7 @@ impl Switchboard {
     pub fn handle_frame(&mut self, now: Now, link: LinkId, frame: Bytes) {
         let Some(line) = self.lines.get_mut(&link) else { return self.greet(link, frame) };
         let (frame_bytes, arrived_at) = (frame.len(), now.at);
-        let outcome = line.split(now.at, frame, self.holder, |to, channel, bytes| {
+        let outcome = line.split(now.at, self.polled_at, frame, self.holder, |to, channel, bytes| {
             self.mail
                 .push_back((to, Mail::Section(Section { link, channel, bytes, frame_bytes, arrived_at })));
         });
@@ -257,18 +266,48 @@ impl Switchboard {
         !self.mail.is_empty()
     }
 
-    /// To be called at the end of each turn in which it has had an input or an order. It has no timer.
+    /// For how long a link whose packets queue may gather small frames. It is zero at first.
+    pub fn set_longest_gap(&mut self, gap: Duration) {
+        self.longest_gap = gap;
+    }
+
+    /// The typical link's gap at present.
+    pub fn mean_gap(&self) -> Duration {
+        let gaps = self.lines.values().map(|line| line.beat.gap(self.longest_gap));
+        gaps.sum::<Duration>() / self.lines.len().max(1) as u32
+    }
+
+    pub fn deadline(&self) -> Option<Moment> {
+        self.flush_at
+    }
+
+    /// To be called at the end of each turn in which it has had an input or an order, and at its deadline.
     pub fn poll(&mut self, now: Now, outputs: &mut Vec<LinkOutput>) {
         outputs.append(&mut self.outputs);
-        for link in self.to_flush.drain(..) {
-            let frames = self.lines.get_mut(&link).into_iter().flat_map(|line| line.outbox.drain(..));
-            outputs.extend(frames.map(|frame| LinkOutput::Send(link, frame)));
-        }
+        self.flush(now.at, outputs);
         if let Some(asks) = self.asks.take() {
             outputs.extend(asks.into_requests(self.image.version).map(LinkOutput::Ask));
         }
         outputs.extend(self.suspects.drain(..).map(LinkOutput::Suspect));
         outputs.extend(self.read_indexes.ask(now.at).map(Request::UrgentReadIndex).map(LinkOutput::Ask));
+    }
+
+    fn flush(&mut self, now: Moment, outputs: &mut Vec<LinkOutput>) {
+        let (has_stamps, longest) = (self.image.version >= Version::V13, self.longest_gap);
+        (self.flush_at, self.polled_at) = (None, now);
+        self.to_flush.retain(|&link| {
+            let Some(line) = self.lines.get_mut(&link).filter(|line| !line.outbox.is_empty()) else {
+                return false;
+            };
+            let due = line.beat.due(line.outbox.iter().map(Frame::len).sum(), longest);
+            if now < due {
+                self.flush_at = earliest([self.flush_at, Some(due)]);
+                return true;
+            }
+            let frames = line.beat.write(now, has_stamps, longest).chain(line.outbox.drain(..));
+            outputs.extend(frames.map(|frame| LinkOutput::Send(link, frame)));
+            false
+        });
     }
 
     /// What is said on a link that has ended is dropped: a new link starts every session afresh.

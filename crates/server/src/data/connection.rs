@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use mio::Registry;
-use shoal_base::Frame;
+use shoal_base::{Frame, Moment};
 use shoal_node::clients::{Ahead, Transport};
 use shoal_node::{ConnectionId, Expected, Incoming, Malformed, Request};
 
@@ -23,9 +23,12 @@ use crate::net::{Framed, Readiness, Scratch, Stream};
 const MAX_REQUEST_BYTES: usize = 100 << 20;
 /// Ample for a name and a password.
 const MAX_STRANGERS_REQUEST_BYTES: usize = 8 << 10;
+/// After a reply that takes so long, Linux would acknowledge the next request with a packet of its own.
+const SLOW_REPLY: Duration = Duration::from_millis(40);
 
 pub struct Connection {
     framed: Framed,
+    read_at: Moment,
     /// One that the scheduler has yet to hear of. It follows the frames that have arrived whole.
     failure: Option<io::Error>,
     /// It is watched for as long as it is held here.
@@ -34,7 +37,7 @@ pub struct Connection {
 
 impl Connection {
     pub fn new(stream: Stream, certificate: Option<Arc<Shown>>) -> Self {
-        Self { framed: Framed::new(stream), failure: None, _certificate: certificate }
+        Self { framed: Framed::new(stream), read_at: Moment::START, failure: None, _certificate: certificate }
     }
 
     pub fn note(&mut self, readiness: Readiness) {
@@ -71,6 +74,7 @@ impl Transport for Connection {
     }
 
     fn read(&mut self, scratch: &mut Scratch, most: usize) -> io::Result<()> {
+        self.read_at = clock::moment();
         self.failure.take().map_or_else(|| self.framed.fill(scratch, most).map(drop), Err)
     }
 
@@ -116,7 +120,11 @@ impl Transport for Connection {
     }
 
     fn flush(&mut self) {
+        let has_reply = self.framed.bytes_to_write().is_some();
         self.framed.flush();
+        if has_reply && clock::moment() - self.read_at >= SLOW_REPLY {
+            self.framed.stream.delay_acknowledgements();
+        }
     }
 
     fn shut(&mut self, how: Shutdown) {

@@ -116,6 +116,12 @@ impl Stream {
         )
     }
 
+    /// Has the acknowledgement of what comes next wait for our answer, and share its packet.
+    pub fn delay_acknowledgements(&self) {
+        #[cfg(target_os = "linux")]
+        let _ = SockRef::from(&self.socket.tcp).set_tcp_quickack(false);
+    }
+
     pub fn is_tuned(&self) -> bool {
         self.socket.tcp.nodelay().unwrap_or(true)
     }

@@ -19,6 +19,7 @@ use super::session::{Circumstances, Poll, Session};
 use super::sessions::{Answer, Outcome, Sessions};
 use super::source::{LONGEST_PUT_OFF, Source};
 use super::{CLOSING_EPOCH, MAX_GATHERED_BYTES, NO_SESSION, names_topics_by_id, note_ends, take_due_ends};
+use crate::data::Trickles;
 use crate::request::Seat;
 use crate::{ConnectionId, LARGEST_WITHOUT_RIGHTS, Request};
 
@@ -36,7 +37,7 @@ pub struct Borrower {
     /// It comes no later than the first loan.
     image: Option<(Arc<Image>, Option<BrokerId>)>,
     consumers_in_all: usize,
-    between_trickles: Duration,
+    between_trickles: Trickles,
     views: Views,
     sessions: Sessions,
     borrowed: FxHashMap<ConnectionId, Borrowed>,
@@ -61,7 +62,7 @@ impl Default for Borrower {
             thread: 0,
             image: None,
             consumers_in_all: 0,
-            between_trickles: Duration::ZERO,
+            between_trickles: Trickles::default(),
             views: Views::default(),
             sessions: Sessions::new(MAX_GATHERED_BYTES / MOST_THREADS),
             borrowed: FxHashMap::default(),
@@ -161,7 +162,7 @@ impl Borrower {
         let are_ends_due = take_due_ends(now, &mut consumer.endless_since);
         let circumstances =
             Circumstances { habits, whereabouts, are_ends_due, arrival: source.note_arrival() };
-        session.begin(Poll::new(now, fetch, to, circumstances), self.between_trickles);
+        session.begin(now, Poll::new(now, fetch, to, circumstances), self.between_trickles);
         if let Some(bytes_a_second) = consumer.bytes_a_second {
             session.throttle(now, Duration::ZERO, bytes_a_second);
             self.charges.push((connection, 0));

@@ -17,6 +17,7 @@ use super::session::Session;
 use super::short_polls::ShortPolls;
 use crate::ConnectionId;
 use crate::connections::{ClientProfile, Responder};
+use crate::data::Trickles;
 use crate::request::{ClientId, Seat};
 
 /// A loan costs about as much as a fetch of all of its session's partitions. It has paid once it has lasted for so many fetches.
@@ -81,7 +82,7 @@ pub struct ToBorrower {
     pub(super) image: Option<(Arc<Image>, Option<BrokerId>)>,
     pub(super) short_polls: Option<ShortPolls>,
     pub(super) consumers: usize,
-    pub(super) between_trickles: Duration,
+    pub(super) between_trickles: Trickles,
     /// These concern the loans that were made before this message.
     pub(super) recalls: Vec<ConnectionId>,
     pub(super) pushes: Vec<Pushes>,
@@ -191,7 +192,7 @@ impl Loans {
         &mut self,
         now: Now,
         replicas: &mut ReplicaHandle,
-        (short_polls, consumers, between_trickles): (&ShortPolls, usize, Duration),
+        (short_polls, consumers, between_trickles): (&ShortPolls, usize, Trickles),
         mut send: impl FnMut(ToBorrower),
     ) {
         for (thread, borrower) in self.borrowers.iter_mut().enumerate() {

@@ -22,6 +22,7 @@ mod session;
 mod sessions;
 mod short_polls;
 mod source;
+mod trickle;
 
 use std::time::Duration;
 
@@ -43,6 +44,7 @@ use self::session::{Circumstances, Poll, Session, cursor_bytes};
 use self::sessions::{Answer, Outcome, Sessions};
 use self::source::Source;
 use crate::connections::{Connections, Responder};
+use crate::data::Trickles;
 use crate::gateway::Job;
 use crate::handler::{Call, Handler};
 use crate::topics::TopicKey;
@@ -125,7 +127,7 @@ impl Handler for FetchRequest {
         };
         let circumstances =
             Circumstances { habits, whereabouts, are_ends_due, arrival: source.note_arrival() };
-        session.begin(Poll::new(now.at, &self, to, circumstances), api.pace.between_trickles(now.at));
+        session.begin(now.at, Poll::new(now.at, &self, to, circumstances), api.pace.between_trickles(now.at));
         quota.into_iter().for_each(|(debt, bytes_a_second)| session.throttle(now.at, debt, bytes_a_second));
         match seat {
             None if replicas.replies_at_once() => _ = fetches.attempt(now, connection, replicas, connections),
@@ -325,7 +327,7 @@ impl Fetches {
     pub fn tell_borrowers(
         &mut self,
         now: Now,
-        between_trickles: Duration,
+        between_trickles: Trickles,
         replicas: &mut ReplicaHandle,
         outputs: &mut Vec<Output>,
     ) {
@@ -338,7 +340,7 @@ impl Fetches {
         self.behind_since.or(earliest([self.sessions.next_alarm(), self.nudges.deadline()]))
     }
 
-    fn consumers(&self) -> usize {
+    pub fn consumers(&self) -> usize {
         self.sessions.len() + self.loans.len()
     }
 

@@ -17,11 +17,12 @@ use super::cursor::{Cursor, Expecting, Part, Progress, Terms};
 use super::racks::Whereabouts;
 use super::sessions::{Answer, Context, Outcome, Watch};
 use super::source::{Arrival, LONGEST_PUT_OFF, Source};
+use super::trickle::Trickle;
 use super::{NO_SESSION, rejoins, response, successor};
 use crate::ConnectionId;
 use crate::alarms::Alarms;
 use crate::connections::{FetchHabits, Responder};
-use crate::data::isolation_of;
+use crate::data::{Trickles, isolation_of};
 use crate::topics::TopicKey;
 
 /// How long past its time an empty response waits at the read barrier.
@@ -78,8 +79,7 @@ pub(super) struct Session {
     /// Those that the waiting fetch has had to pass over. They count as marked, and go first next time.
     passed_over: Vec<usize>,
     poll: Option<Poll>,
-    /// When it was last answered, if that was with a trickle of records.
-    trickled_at: Option<Moment>,
+    trickle: Trickle,
     /// What the waiting fetch has gathered. It is kept here so that its memory is used again.
     parts: Vec<Part>,
 }
@@ -188,7 +188,7 @@ impl Session {
             unchecked: 0,
             passed_over: Vec::new(),
             poll: None,
-            trickled_at: None,
+            trickle: Trickle::default(),
             parts,
         }
     }
@@ -265,9 +265,8 @@ impl Session {
         self.marked.retain(|&key| self.cursors.contains(key));
     }
 
-    /// Trickles are sent at least `spacing` apart.
-    pub fn begin(&mut self, poll: Poll, spacing: Duration) {
-        let rests_until = self.trickled_at.map_or(Moment::START, |at| poll.due.min(at + spacing));
+    pub fn begin(&mut self, now: Moment, poll: Poll, spacing: Trickles) {
+        let rests_until = poll.due.min(self.trickle.note_fetch(now, spacing));
         self.poll = Some(Poll { rests_until, ..poll });
         self.unchecked = self.marked.len();
     }
@@ -374,8 +373,7 @@ impl Session {
                 cx.source.count_served(id, part.bytes);
             }
         }
-        self.trickled_at =
-            (!poll.urgent && (1..TRICKLE_BYTES).contains(&poll.terms.budget.bytes)).then_some(now);
+        self.trickle.note_answer(now, !poll.urgent && (1..TRICKLE_BYTES).contains(&poll.terms.budget.bytes));
         let frame = self.respond(&poll, charge(poll.terms.budget.bytes), cx.source.logs());
         let is_at_tail = !poll.urgent && poll.loading_since.is_none();
         Some(Answer { to: poll.to, frame, lacks_an_end, is_at_tail })
