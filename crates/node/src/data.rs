@@ -388,7 +388,7 @@ impl DataPlane {
     /// See [`Api::review_pace`].
     pub fn review_pace(&mut self, now: Moment, times: impl FnOnce() -> api::ThreadTimes) {
         if self.api.is_pace_due(now) {
-            let gap = self.replicas.switchboard().mean_gap();
+            let gap = self.replicas.switchboard().typical_gap();
             self.api.review_pace(now, self.replicas.handle(), times(), gap);
         }
         self.replicas.give_back();

@@ -26,8 +26,10 @@ const ENOUGH: u32 = 8;
 /// trickles then take less of it from writers.
 const TURNS_A_TRICKLE: u32 = 4;
 const MOST_BETWEEN_TRICKLES: Duration = Duration::from_millis(30);
-/// But one that is late, as its packets queue, may be answered as seldom as this.
+/// But while packets are short, one that is late may be answered as seldom as this.
 const MOST_BETWEEN_QUEUED_TRICKLES: Duration = Duration::from_millis(250);
+/// Only queues on the links show that, since a consumer may be late by itself. Fewer trickles may empty those queues.
+const SHORTAGE_OF_PACKETS_LASTS: Duration = Duration::from_secs(30);
 /// A write crosses links three times, and waits for most of a gap each time.
 const GAPS_A_WRITE: u32 = 2;
 /// The longest gap on a link, in the longest waits between turns.
@@ -53,6 +55,7 @@ pub(crate) struct Pace {
     longest_gap: Duration,
     /// For how long the typical link gathers.
     gap: Duration,
+    packets_are_short_until: Moment,
     hands_syncs_over: bool,
     shortage: Shortage,
 }
@@ -101,16 +104,18 @@ impl Pace {
             Duration::ZERO => Duration::ZERO,
             _ => MOST_BETWEEN_TRICKLES.min(worthwhile.max(elapsed / self.turns.max(1)) * TURNS_A_TRICKLE),
         };
-        let may_stretch =
-            !worthwhile.is_zero() && settings.longest_congested_gathering >= settings.longest_gathering;
-        (self.between_trickles, self.longest_gap) = (Trickles { least, most: least }, Duration::ZERO);
-        if may_stretch {
-            let enough = elapsed / self.requests.max(1) * ENOUGH;
-            self.between_trickles.most = MOST_BETWEEN_QUEUED_TRICKLES.min(enough.saturating_mul(consumers));
-            // A write meets fewer gaps than turns, so each may be a larger share of its producer's time.
-            let longest = settings.longest_congested_gathering * WAITS_A_GAP;
-            self.longest_gap = wait_for(self.requests, 2 * producers, partners, elapsed, longest);
+        let stretched = settings.longest_congested_gathering;
+        let longest =
+            if stretched < settings.longest_gathering { Duration::ZERO } else { stretched * WAITS_A_GAP };
+        // A write meets fewer gaps than turns, so each may be a larger share of its producer's time.
+        self.longest_gap = wait_for(self.requests, 2 * producers, partners, elapsed, longest);
+        if !gap.is_zero() {
+            self.packets_are_short_until = now + SHORTAGE_OF_PACKETS_LASTS;
         }
+        let enough = (elapsed / self.requests.max(1) * ENOUGH).saturating_mul(consumers);
+        let most =
+            if now < self.packets_are_short_until { MOST_BETWEEN_QUEUED_TRICKLES.min(enough) } else { least };
+        self.between_trickles = Trickles { least, most };
         self.gap = gap;
         (self.window_start, self.thread_times, self.requests, self.turns) = (now, times, 0, 0);
         self.producers.clear();

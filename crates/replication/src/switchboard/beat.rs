@@ -119,3 +119,64 @@ impl Beat {
         stamp.into_iter().chain(echo)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const LONGEST: Duration = Duration::from_millis(16);
+
+    fn ms(count: u64) -> Duration {
+        Duration::from_millis(count)
+    }
+
+    /// Two ends, whose clocks differ by an hour.
+    #[derive(Default)]
+    struct Ends {
+        ours: Beat,
+        theirs: Beat,
+        now: Moment,
+    }
+
+    impl Ends {
+        /// The gap after so many round trips, in each of which the peer read the stamp late, and held it.
+        fn gap_after(&mut self, trips: u32, way: Duration, unread: Duration, held: Duration) -> Duration {
+            for _ in 0..trips {
+                let stamp = self.ours.write(self.now, true, LONGEST).next().unwrap().to_bytes();
+                let read_at = self.now + ms(3_600_000) + way + unread;
+                assert!(self.theirs.hear(read_at, unread, &stamp).unwrap());
+                self.now = self.now + way + unread + held + way;
+                for echo in self.theirs.write(read_at + held, false, LONGEST) {
+                    assert!(self.ours.hear(self.now, ms(0), &echo.to_bytes()).unwrap());
+                }
+                self.now = self.now + BETWEEN_STAMPS;
+            }
+            self.ours.gap(LONGEST)
+        }
+    }
+
+    #[test]
+    fn only_lasting_queues_in_the_network_make_a_gap() {
+        let ends = &mut Ends::default();
+        assert_eq!(ends.gap_after(9, ms(30), ms(0), ms(0)), ms(0), "distance");
+        assert_eq!(ends.gap_after(9, ms(30), ms(20), ms(0)), ms(0), "a busy peer");
+        assert_eq!(ends.gap_after(9, ms(30), ms(0), ms(20)), ms(0), "the peer's own gap");
+        assert_eq!(ends.gap_after(2, ms(300), ms(0), ms(0)), ms(0), "a lost packet");
+        assert_eq!(ends.gap_after(1, ms(30), ms(0), ms(0)), ms(0));
+        assert_eq!(ends.gap_after(3, ms(32), ms(0), ms(0)), ms(12), "a short queue");
+        assert_eq!(ends.gap_after(3, ms(300), ms(0), ms(0)), LONGEST, "a long one");
+        assert_eq!(ends.ours.due(FULL_BYTES, LONGEST), Moment::START, "a full frame");
+        assert_eq!(ends.gap_after(100, ms(30), ms(0), ms(0)), ms(0), "afterwards");
+    }
+
+    #[test]
+    fn stamps_have_their_golden_bytes_and_short_ones_are_refused() {
+        let (mut beat, at) = (Beat::default(), |micros| Moment::START + Duration::from_micros(micros));
+        let stamp = b"\xfd\0\0\0\0\0\0\0\x01\0\0\0\0\0\0\0\0";
+        assert!(beat.hear(at(5), Duration::from_micros(2), stamp).unwrap());
+        let written = Vec::from_iter(beat.write(at(9), true, LONGEST).map(|it| it.to_bytes())).concat();
+        let golden = b"\xfd\0\0\0\0\0\0\0\x09\0\0\0\0\0\0\0\0\xfc\0\0\0\0\0\0\0\x05\0\0\0\0\0\0\0\x02";
+        assert_eq!(written, golden);
+        (1..stamp.len()).for_each(|end| assert!(beat.hear(at(9), ms(0), &stamp[..end]).is_err()));
+    }
+}

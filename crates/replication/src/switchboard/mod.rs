@@ -271,10 +271,11 @@ impl Switchboard {
         self.longest_gap = gap;
     }
 
-    /// The typical link's gap at present.
-    pub fn mean_gap(&self) -> Duration {
-        let gaps = self.lines.values().map(|line| line.beat.gap(self.longest_gap));
-        gaps.sum::<Duration>() / self.lines.len().max(1) as u32
+    /// Most links gather for at least this long at present.
+    pub fn typical_gap(&self) -> Duration {
+        let mut gaps = Vec::from_iter(self.lines.values().map(|line| line.beat.gap(self.longest_gap)));
+        gaps.sort_unstable();
+        gaps.len().checked_sub(1).map_or(Duration::ZERO, |last| gaps[last / 2])
     }
 
     pub fn deadline(&self) -> Option<Moment> {

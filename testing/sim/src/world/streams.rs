@@ -71,6 +71,8 @@ pub struct End {
     /// On their way here, each with the earliest time that it can arrive.
     coming: VecDeque<(Duration, Segment)>,
     retransmit_after: Duration,
+    /// The frames of one turn leave in one write.
+    written_at: Duration,
 }
 
 #[derive(Default)]
@@ -103,6 +105,7 @@ impl World {
             is_bulk: false,
             coming: VecDeque::new(),
             retransmit_after: FIRST_RETRANSMISSION,
+            written_at: Duration::ZERO,
         };
         self.streams.opened += 1;
         let socket = Socket { stream: self.streams.opened, dialled: true };
@@ -113,7 +116,12 @@ impl World {
 
     pub fn write(&mut self, socket: Socket, bytes: Bytes) {
         self.fingerprint.write(&bytes);
-        if self.streams.end(socket).is_some_and(|end| end.owner.is_open()) {
+        if let Some(end) = self.streams.end(socket).filter(|end| end.owner.is_open()) {
+            if std::mem::replace(&mut end.written_at, self.now) != self.now
+                && matches!(end.owner, Owner::Link)
+            {
+                self.tally.add("network: writes to links", 1);
+            }
             self.send_segment(socket, Segment::Data(bytes));
         }
     }

@@ -14,18 +14,18 @@ use crate::cast::*;
 
 const ANSWERED_THERE: &str = "api: an I/O thread answers a fetch";
 const BY_NAME: i16 = 12;
-const BY_ID: i16 = 13;
+pub const BY_ID: i16 = 13;
 
 fn busy() -> Setup {
     Setup { io_threads: Some(1), costly_requests: 0.0, storage: Default::default(), ..Setup::of(8) }
 }
 
 /// A consumer of one partition, with a session.
-struct Tail {
+pub struct Tail {
     connection: Connection,
     request: FetchRequest,
     version: i16,
-    position: Offset,
+    pub position: Offset,
 }
 
 impl Tail {
@@ -46,6 +46,17 @@ impl Tail {
         partition: &TopicPartition,
         producer: &mut Producer,
     ) -> Self {
+        let mut tail = Self::new(version, sim, connection, partition);
+        let before = marks::times_reached(ANSWERED_THERE);
+        for _ in 0..10 {
+            let offset = producer.write().await;
+            tail.read_to(offset + 1).await;
+        }
+        assert!(marks::times_reached(ANSWERED_THERE) > before + 5);
+        tail
+    }
+
+    pub fn new(version: i16, sim: &Sim, connection: Connection, partition: &TopicPartition) -> Self {
         let wanted = FetchPartition::default().with_partition_max_bytes(1 << 20);
         let uuid = sim.image().topic_named(&partition.topic).unwrap().uuid;
         let topic = match version {
@@ -57,14 +68,7 @@ impl Tail {
             .with_session_epoch(0)
             .with_rack_id(sim.rack_name(connection.broker).into())
             .with_topics(vec![topic.with_partitions(vec![wanted])]);
-        let mut tail = Self { connection, request, version, position: 0 };
-        let before = marks::times_reached(ANSWERED_THERE);
-        for _ in 0..10 {
-            let offset = producer.write().await;
-            tail.read_to(offset + 1).await;
-        }
-        assert!(marks::times_reached(ANSWERED_THERE) > before + 5);
-        tail
+        Self { connection, request, version, position: 0 }
     }
 
     fn send(&mut self, max_wait: Duration) {
@@ -85,7 +89,7 @@ impl Tail {
         response
     }
 
-    async fn fetch(&mut self, max_wait: Duration) -> PartitionData {
+    pub async fn fetch(&mut self, max_wait: Duration) -> PartitionData {
         self.send(max_wait);
         part_of(&self.receive().await)
     }
