@@ -78,11 +78,12 @@ impl Line {
         holder: usize,
         mut each: impl FnMut(usize, usize, Bytes),
     ) -> Result<(), BadFrame> {
-        self.receiving = None;
-        self.gauges.note_heard(now);
+        // A stamp is no sign of life, since the frame that it came with may hang.
         if self.beat.hear(now, now - polled_at, &frame)? {
             return Ok(());
         }
+        self.receiving = None;
+        self.gauges.note_heard(now);
         match &mut self.form {
             Form::Plain => each(0, 0, frame),
             Form::Interpreted(interpreter) => {
