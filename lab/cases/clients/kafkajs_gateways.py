@@ -6,6 +6,7 @@ import subprocess
 import time
 from collections import Counter
 
+from confluent_kafka import Producer
 from support.paths import NODE
 from shoal_rig.shell import until
 from support.placement import lay_out, lead, shown_leader
@@ -26,6 +27,14 @@ let p, t, seen = []
     console.log(await eval(`(async () => { ${line} })()`).then(it => it ?? 'ok', error => error.type ?? error.cause?.type ?? error.message))
 })()"""
 SPREAD = [[1, 2, 3], [2, 3, 1], [3, 1, 2]]
+CONCURRENT = (
+    "const p = kafka.producer({ idempotent: true }); await p.connect(); let n = 0;"
+    "const three = () => [0, 1, 2, 3, 4, 5].sort(() => Math.random() - 0.5).slice(0, 3);"
+    "const next = () => three().map(partition => ({ partition, key: `${n}`, value: `${n++}` }));"
+    "const send = () => p.send({ topic: 't', messages: next() }).then(() => 'ok', error => error.cause?.type ?? 'other');"
+    "const rest = () => new Promise(done => setTimeout(done, 20 * Math.random()));"
+    "Array.from({ length: 8 }, async () => { for (;;) await send().then(it => seen.push(it)).then(rest) })"
+)
 TRANSACTIONAL = "p = kafka.producer({ transactionalId: clientId }); await p.connect()"
 
 
@@ -146,3 +155,38 @@ def two_gateways_deliver_a_record_twice(cluster):
     assert seen.pop("join") == 12 and len(seen) > 300, "the groups rebalanced, or read too little"
     twice = sum(it > 1 for it in seen.values())
     return twice and f"{twice} of {len(seen)} records were delivered twice, with no rebalance"
+
+
+@case(fails="the dead producer's record lies behind")
+def write_of_a_dead_kafkajs_undoes_a_later_one(cluster):
+    """N8, P16. KafkaJS sends and is killed, while its gateway is cut off from the leader for a second. The control has no cut."""
+    cluster.segment(3), cluster.grow(3), lay_out(cluster, "t", [1, 3], [2, 3])
+    run, later = program(names_with_gateway(1, "t")[0]), Producer(servers(cluster))
+    assert run("p = kafka.producer(); await p.connect(); await p.send(to('t', 'first', 0, 1))") == "ok"
+    later.produce("t", "second", partition=1), later.flush(10)
+    if FAULT:
+        cluster.cut([1], [2])
+    run("p.send(to('t', 'old', 1)); setTimeout(() => process.kill(process.pid, 'SIGKILL'), 300)")
+    time.sleep(0.8)
+    later.produce("t", "new", partition=1)
+    assert later.flush(10) == 0, "the later write was not confirmed"
+    cluster.mend(), time.sleep(6)
+    log = values(cluster, "t")
+    return log[-1] != "new" and f"the dead producer's record lies behind one that was sent after its death: {log}"
+
+
+@case(fails="producers have not recovered")
+def concurrent_kafkajs_never_recovers(cluster):
+    """P15, P59. Idempotent producers have eight sends to three partitions under way. One link is cut for 8 s, but not in the control."""
+    cluster.segment(3), cluster.grow(3), lay_out(cluster, "t", *SPREAD * 2)
+    runs = [program(it) for it in names_with_gateway(1, "t")[:4]]
+    assert {run(CONCURRENT) for run in runs} == {"ok"}
+    time.sleep(5)
+    if FAULT:
+        cluster.cut([1], [2]), time.sleep(8), cluster.mend()
+    time.sleep(30)
+    assert cluster.healthy()
+    [run("seen = []") for run in runs], time.sleep(20)
+    ends = [Counter(run("return seen.join(' ')").split()) for run in runs]
+    stuck = [dict(it) for it in ends if it["ok"] < 40]
+    return bool(stuck) and f"{len(stuck)} of 4 producers have not recovered; 30 to 50 s later their sends got {stuck}"

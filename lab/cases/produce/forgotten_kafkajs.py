@@ -6,7 +6,9 @@ import subprocess
 from collections import Counter
 
 from support.hours import let_hours_pass, with_both_clocks
-from support.paths import TARGET
+from support.machines import roll
+from support.paths import LAST_RELEASE, TARGET
+from support.placement import lay_out
 from support.rig import FAULT, case
 from support.stock_clients import server_list
 
@@ -31,10 +33,24 @@ const [brokers, sizes] = [process.argv[1].split(","), JSON.parse(process.argv[2]
 """
 
 
-def after_a_silence(cluster, partitions, sizes, sends):
+def spread(cluster, partitions):
+    cluster.grow(3), cluster.create("t", f"--partitions {partitions}")
+
+
+def upgraded(cluster, partitions):
+    """The topic is made last, so that none of its leaders moves back, which could tear a send by itself."""
+    new, cluster.shoal = cluster.shoal, LAST_RELEASE
+    cluster.grow(3), roll(cluster, new), cluster.create("t", f"--partitions {partitions}")
+    cluster.shoal = new
+
+
+def at_one_leader(cluster, partitions):
+    cluster.grow(3), lay_out(cluster, "t", *[[2, 3, 1]] * partitions)
+
+
+def after_a_silence(cluster, partitions, sizes, sends, begin=spread):
     """Each producer makes one send at a time, of so many records without keys. Returns the confirmed values, and the errors."""
-    with_both_clocks(cluster), cluster.grow(3)
-    cluster.create("t", f"--partitions {partitions}")
+    with_both_clocks(cluster), begin(cluster, partitions)
     node = subprocess.Popen(
         ["node", "-e", PROGRAM, server_list(cluster), json.dumps(sizes)],
         env=os.environ | {"NODE_PATH": str(TARGET / "node-client/node_modules")},
@@ -54,15 +70,31 @@ def after_a_silence(cluster, partitions, sizes, sends):
     return send("after", sends)
 
 
-@case(ci=True)
-def quiet_kafkajs_loses_confirmed_records(cluster):
-    """P2, P12. Producers are silent for 50 hours, and then send 2 to 8 records at a time. In the control it is 20 hours."""
-    confirmed, _ = after_a_silence(cluster, 9, [*range(2, 9)] * 3, sends=4)
+def unless_stored_once(cluster, begin):
+    confirmed, _ = after_a_silence(cluster, 9, [*range(2, 9)] * 3, sends=4, begin=begin)
     copies = Counter(cluster.read("t"))
     lost, twice = sum(not copies[it] for it in confirmed), sum(copies[it] > 1 for it in confirmed)
     return (
         lost or twice
     ) and f"of {len(confirmed)} confirmed records, {lost} are not in the log and {twice} are there twice"
+
+
+@case(ci=True)
+def quiet_kafkajs_loses_confirmed_records(cluster):
+    """P2, P12. Producers are silent for 50 hours, and then send 2 to 8 records at a time. In the control it is 20 hours."""
+    return unless_stored_once(cluster, spread)
+
+
+@case(fails=r"[1-9]\d* are not in the log")
+def quiet_kafkajs_loses_records_before_the_raise(cluster):
+    """P2, P12. The same, on brokers that have been upgraded, while the cluster's version is not yet raised."""
+    return unless_stored_once(cluster, upgraded)
+
+
+@case(fails=r"[1-9]\d* are there twice")
+def quiet_kafkajs_stores_twice_at_one_leader(cluster):
+    """P12. The same, in a new cluster, where one broker leads the whole topic and is not the producers' seed."""
+    return unless_stored_once(cluster, at_one_leader)
 
 
 @case
