@@ -12,6 +12,7 @@ from shoal_rig.shell import until
 from support.placement import lay_out, lead, shown_leader
 from support.rig import FAULT, case, host
 from support.stock_clients import everything, servers
+from support.wires import Wires
 
 PROGRAM = """const [seed, clientId] = process.argv.slice(1)
 const kafka = new (require('kafkajs').Kafka)({ brokers: [seed], clientId, logLevel: 0 })
@@ -190,3 +191,20 @@ def concurrent_kafkajs_never_recovers(cluster):
     ends = [Counter(run("return seen.join(' ')").split()) for run in runs]
     stuck = [dict(it) for it in ends if it["ok"] < 40]
     return bool(stuck) and f"{len(stuck)} of 4 producers have not recovered; 30 to 50 s later their sends got {stuck}"
+
+
+@case(in_memory=True, fails=r"\d+ of 30 sends failed")
+def far_leaders_are_out_of_a_gateways_reach(cluster):
+    """P59. Healthy brokers are 480 ms apart, and KafkaJS sends to three leaders once a second. In the control it is 300 ms."""
+    (wires := Wires(cluster, 3)).ways(2), cluster.grow(3), lay_out(cluster, "t", *SPREAD)
+    wires.ways(480 if FAULT else 300), time.sleep(8)
+    run, other = program("app"), Producer(servers(cluster))
+    [other.produce("t", "other", partition=it) for it in range(3)]
+    assert other.flush(10) == 0 and cluster.healthy(), "librdkafka cannot write either"
+    assert run("p = kafka.producer(); await p.connect()") == "ok"
+    for number in range(30):
+        run(f"seen.push(p.send(to('t', '{number}-', 0, 1, 2)).then(() => 'ok', () => 'failed'))"), time.sleep(1)
+    failed = run("return (await Promise.all(seen)).join(' ')").split().count("failed")
+    wires.ways(2)
+    repeats = sum(it - 1 for value, it in Counter(values(cluster, "t")).items() if value != "other")
+    return any((failed, repeats)) and f"{failed} of 30 sends failed, and the log has {repeats} repeats"
