@@ -241,6 +241,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [check-of-mended-queues](check-of-mended-queues.md): the fixes to share groups and rights, on real processes.
 - [check-of-what-copies-claim](check-of-what-copies-claim.md): the fixes to mirrors and backups, through drills, alarms, clones and an upgrade.
 - [check-of-the-gateway](check-of-the-gateway.md): KafkaJS behind its gateway, through faults, with rights and quotas, and five bugs.
+- [check-of-passed-on-writes](check-of-passed-on-writes.md): an independent one of the gateway, late requests, queues and admission, with seven bugs.
 - [check-of-several-deciders](check-of-several-deciders.md): stock clients under faults, with deciders on threads, an upgrade, and groups that change their protocol.
 - [check-of-moving-deciders-and-the-upgrade](check-of-moving-deciders-and-the-upgrade.md): deciders that leave and come home under faults, the whole upgrade from 0.4.0, and why groups stand still.
 - [check-of-clients-0.5.0](check-of-clients-0.5.0.md), [check-of-tools-0.5.0](check-of-tools-0.5.0.md): the second independent check of 0.5.0.

@@ -12,7 +12,7 @@
 
 **Found by:** an independent check of 0.6.0's fixes.
 
-**How it showed.** Eighteen producers each had eight sends of 200 KB under way to one partition, among six brokers with uplinks of 40 Mbit/s. In two runs 0.07 and 0.29 of the link's limit was confirmed, over 100 sends failed, and the log had more repeats than records.
+**How it showed.** Eighteen producers each had eight sends of 200 KB under way to one partition, among six brokers with uplinks of 40 Mbit/s. In three runs 0.07 to 0.29 of the link's limit was confirmed, over 100 sends failed, and the log had more repeats than records.
 With one send each it holds. 0.5.0 has it too, with 0.31 and 0.35, but with far fewer repeats. That breaks P62.
 
 **The cause.** By reading, a write in a tunnel never waits for [its followers' accounts](../admission-by-delivery.md), which only the scheduler of sockets asks. The leader takes 4 MiB from each gateway.

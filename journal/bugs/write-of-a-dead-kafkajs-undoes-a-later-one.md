@@ -12,7 +12,7 @@
 
 **Found by:** an independent check of 0.6.0's fixes.
 
-**How it showed.** KafkaJS sent a record during a cut of one second, and was killed. Half a second later another producer had a record confirmed in that partition. The first was stored behind it, in five runs of six.
+**How it showed.** KafkaJS sent a record during a cut of one second, and was killed. Half a second later another producer had a record confirmed in that partition. The first was stored behind it, in six runs of seven.
 It came first without the cut, and on 0.5.0, where the client writes to the leader. That breaks N8 and P16.
 
 **The cause.** A leader begins a tunnel's request as it arrives, and the gateway's `Close` lies behind it in the same stream. Nothing asks whether its client is still there, although the gateway has long known.
