@@ -30,6 +30,7 @@ The first case at first lost a few records in its control and on 0.5.0 too, prob
 | Letters about records of open transactions | They had their keys and values. |
 | Threefold overload by librdkafka, with two stalls of 2 s and a power cut | Nothing was lost, no stall moved a leader, and every transaction and commit succeeded. A light writer waited up to 6.4 s. |
 | Through a gateway: records of 60 MB, 60,000 sends with `acks: 0`, and backlogs in twelve partitions | All arrived, and no partition starved. |
+| A DeleteRecords by hand whose client closed during a cut between gateway and leader, four times | It deleted nothing. |
 
 ## Leads
 
@@ -37,4 +38,4 @@ The first case at first lost a few records in its control and on 0.5.0 too, prob
 - After a write has failed, Sarama 1.45 fails dozens of transactions, and a step of kafka-python 3 can hang for over 45 s. Both are so on 0.5.0.
 - One of two Saramas 1.45 that were set to Kafka 2.0 failed 72 of 5,000 records as a link between brokers was cut. It failed none on 0.5.0. Each was run once.
 - On starved cores a send of 40 MB through a gateway took 60 s, probably since each attempt has 4.5 s.
-- Not run: a late DeleteRecords in a tunnel, gateways with logins, Java 2.0, and late ends behind a proxy.
+- Not run: gateways with logins, Java 2.0, and late ends behind a proxy.
