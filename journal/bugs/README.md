@@ -608,12 +608,13 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [refused-voter-cannot-stand-in](refused-voter-cannot-stand-in.md), [two-of-three-return-in-vain](two-of-three-return-in-vain.md),
   [wiped-plus-dead-stops](wiped-plus-dead-stops.md).
 
-## There was no time for these (55)
+## There was no time for these (62)
 
 - **Lost data:** [clone-with-its-memory-is-the-original](clone-with-its-memory-is-the-original.md),
   [given-up-change-undoes-a-later-one](given-up-change-undoes-a-later-one.md),
   [last-delivery-follows-another-bad-job](last-delivery-follows-another-bad-job.md),
   [position-without-an-epoch-skips-new-records](position-without-an-epoch-skips-new-records.md),
+  [quiet-kafkajs-loses-records-before-the-raise](quiet-kafkajs-loses-records-before-the-raise.md),
   [reverted-machine-stays-trusted](reverted-machine-stays-trusted.md), [rollback-unseen](rollback-unseen.md),
   [send-straddles-a-gateway-that-returns](send-straddles-a-gateway-that-returns.md),
   [stock-client-repeats-a-deletion-unnoticed](stock-client-repeats-a-deletion-unnoticed.md),
@@ -621,11 +622,14 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [voters-go-back-beside-one-dead-machine](voters-go-back-beside-one-dead-machine.md).
 - **Wrong answers:** [garbled-upload-passes-for-a-rotten-object](garbled-upload-passes-for-a-rotten-object.md),
   [history-lost-before-version-12](history-lost-before-version-12.md), [new-epoch-stores-twice](new-epoch-stores-twice.md),
-  [unmet-drill-passes-for-a-forgotten-past](unmet-drill-passes-for-a-forgotten-past.md).
+  [old-leader-reorders-kafka-python](old-leader-reorders-kafka-python.md),
+  [unmet-drill-passes-for-a-forgotten-past](unmet-drill-passes-for-a-forgotten-past.md),
+  [write-of-a-dead-kafkajs-undoes-a-later-one](write-of-a-dead-kafkajs-undoes-a-later-one.md).
 - **Crashes and hangs:** [broken-upgrade-spreads-to-a-broker-that-crashes](broken-upgrade-spreads-to-a-broker-that-crashes.md),
-  [broker-exits-for-lost-decisions](broker-exits-for-lost-decisions.md),
+  [broker-exits-for-lost-decisions](broker-exits-for-lost-decisions.md), [concurrent-kafkajs-never-recovers](concurrent-kafkajs-never-recovers.md),
   [cut-off-leader-with-a-longer-log-is-elected-again](cut-off-leader-with-a-longer-log-is-elected-again.md),
   [deleted-segments-wait-for-a-checkpoint-without-room](deleted-segments-wait-for-a-checkpoint-without-room.md),
+  [far-leaders-are-out-of-a-gateways-reach](far-leaders-are-out-of-a-gateways-reach.md),
   [helm-rollback-stops-brokers-that-were-not-drained](helm-rollback-stops-brokers-that-were-not-drained.md),
   [hung-follower-beside-a-restarted-leader](hung-follower-beside-a-restarted-leader.md), [leader-must-compact-first](leader-must-compact-first.md),
   [moved-coordinator-strands-librdkafka](moved-coordinator-strands-librdkafka.md), [no-controller-unexplained](no-controller-unexplained.md),
@@ -645,9 +649,10 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [demoted-leader-returns-beside-a-fenced-follower](demoted-leader-returns-beside-a-fenced-follower.md),
   [erasure-misses-its-deadline-among-many-logs](erasure-misses-its-deadline-among-many-logs.md),
   [follower-stays-out-while-links-are-full](follower-stays-out-while-links-are-full.md), [frozen-rack-loses-leaders](frozen-rack-loses-leaders.md),
-  [innocent-connections-are-closed](innocent-connections-are-closed.md), [kafkajs-reads-across-racks](kafkajs-reads-across-racks.md),
-  [large-batches-outlast-narrow-links](large-batches-outlast-narrow-links.md), [newcomer-waits-behind-a-flood](newcomer-waits-behind-a-flood.md),
-  [overload-on-far-links-stops-light-writers](overload-on-far-links-stops-light-writers.md),
+  [innocent-connections-are-closed](innocent-connections-are-closed.md), [kafkajs-passes-the-admission-of-writes](kafkajs-passes-the-admission-of-writes.md),
+  [kafkajs-reads-across-racks](kafkajs-reads-across-racks.md), [large-batches-outlast-narrow-links](large-batches-outlast-narrow-links.md),
+  [newcomer-waits-behind-a-flood](newcomer-waits-behind-a-flood.md), [overload-on-far-links-stops-light-writers](overload-on-far-links-stops-light-writers.md),
+  [quiet-sarama-fails-its-sends](quiet-sarama-fails-its-sends.md),
   [refused-first-batch-is-forgotten-in-a-restart](refused-first-batch-is-forgotten-in-a-restart.md),
   [restless-producer-of-kafka-stops-cuts](restless-producer-of-kafka-stops-cuts.md),
   [slow-journal-costs-a-follower-its-place](slow-journal-costs-a-follower-its-place.md), [stock-clients-wait-a-minute](stock-clients-wait-a-minute.md),
