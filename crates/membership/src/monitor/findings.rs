@@ -66,6 +66,12 @@ impl FailureMonitor {
         let is_news =
             report.brokers.iter().any(|&(it, grade)| grade.condemns() && !condemned(&self.report, it))
                 || report.racks.iter().any(|it| it.1 == RackGrade::Dark && !self.report.racks.contains(it));
+        for &(member, _) in report.racks.iter().filter(|it| it.1 == RackGrade::Dark) {
+            if !self.report.racks.contains(&(member, RackGrade::Dark)) {
+                let name = rack_of(&self.image, member);
+                tracing::info!(rack = name, network = ?self.network, "{}", self.racks[name].account(&self.hearing));
+            }
+        }
         self.report = report;
         if is_news {
             for (id, &echo) in &self.echoes {
@@ -106,9 +112,12 @@ impl FailureMonitor {
                 // Raft has its own, shorter wait for a controller whose heartbeats have stopped too.
                 let stalled = if Some(id) == self.last_controller { LONG_WAIT } else { VOTER_STALLED };
                 let is_of_its_rack = |member| rack_of(&self.image, member) == rack_of(&self.image, id);
+                let rack = self.racks.get(rack_of(&self.image, id));
+                let is_deaf = |wait: Duration| ignored_for >= wait / 2 && knocks >= 2;
                 watch.is_refused()
                     || self.report.rack_grade(is_of_its_rack) == Some(RackGrade::Dark)
-                    || watch.silence(now) >= wait && ignored_for >= wait / 2 && knocks >= 2
+                    || watch.silence(now) >= wait && is_deaf(wait)
+                    || rack.and_then(|it| it.has_outwaited(dark)).is_some_and(is_deaf)
                     || watch.silence(now) >= stalled + self.network.longest
                     || is_hindered && !self.is_stalled
             })
