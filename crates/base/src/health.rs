@@ -46,7 +46,7 @@ impl PeerHealth {
     /// it. So its own lateness is not excused where the reporter finds the others prompt.
     pub fn excuse(&mut self, round_trip: RoundTrip, measured_by: BrokerId) {
         self.late.retain(|&LatePeer { id, lag, .. }| {
-            lag.took > lag.others_took + round_trip.longest
+            lag.took > lag.others_took + round_trip.of_an_answer()
                 || id == measured_by && round_trip.is_belied_by(lag.others_took)
         });
     }

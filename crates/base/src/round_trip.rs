@@ -12,6 +12,8 @@ const QUICK: Duration = Duration::from_millis(10);
 const SMALL_SPIKE: Duration = Duration::from_millis(50);
 /// The first spike looks just like a failure. A network that is not quick has queues, and those come to hold so many times more.
 const TIMES_THE_USUAL: u32 = 20;
+/// Each of hundreds of links is timed with every write, so some meet a longer spike before the monitors have seen any.
+const TIMES_FOR_AN_ANSWER: u32 = 30;
 const TIMES_FOR_A_RACK: u32 = 6;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -49,6 +51,11 @@ impl RoundTrip {
     /// How much silence of a whole rack the network can explain. A spike at all of its machines at once is seldom the first.
     pub fn of_a_rack(self) -> Duration {
         (self.usual * TIMES_FOR_A_RACK).clamp(self.spike, self.longest)
+    }
+
+    /// How much of a follower's lateness the network can explain.
+    pub fn of_an_answer(self) -> Duration {
+        (self.usual * TIMES_FOR_AN_ANSWER).min(LONGEST_ROUND_TRIP).max(self.longest)
     }
 
     /// Whether a network with this round trip could not keep all answers within that time. A spike on a broker's own link
