@@ -206,7 +206,7 @@ impl Log {
     }
 
     pub(crate) fn starts_within_unflushed_batch(&self) -> bool {
-        self.tail.unflushed().next().is_some_and(|batch| batch.header().base_offset() < self.start())
+        self.tail.unflushed_headers().next().is_some_and(|batch| batch.base_offset() < self.start())
     }
 
     /// A start inside a large batch leaves the copy as wasted as the original, so each start gets one copy.

@@ -21,6 +21,7 @@ use shoal_base::{ClusterTime, Moment, Offset, PartitionId, mark};
 use super::Store;
 use super::news::News;
 use crate::bundle::Bundle;
+use crate::log::Log;
 use crate::segment::{FileId, Segment};
 use crate::wal::{Border, SharedFile, Tally};
 
@@ -110,6 +111,18 @@ impl Erasures {
     }
 }
 
+/// Those that point into an earlier shared file, or hide records before this start.
+fn segments_to_copy(
+    log: &Log,
+    shared_before: SharedFile,
+    start: Option<Offset>,
+) -> impl Iterator<Item = &Segment> {
+    log.segments().iter().filter(move |it| {
+        it.shared.is_some_and(|shared| shared.first < shared_before)
+            || start.is_some_and(|start| log.hides_records_in(it, start))
+    })
+}
+
 impl Store {
     /// What is deleted leaves every file within this much uptime.
     pub fn set_erasure_deadline(&mut self, deadline: Duration) {
@@ -136,9 +149,6 @@ impl Store {
     /// it will, and a third for the work.
     pub(super) fn review_erasure(&mut self, now: Moment, time: ClusterTime) -> Option<Duration> {
         let since_ms = self.erasures.since_ms().filter(|_| self.seat.is_keeper());
-        if since_ms.is_some() || !self.seat.is_keeper() {
-            self.erasures.bytes_to_copy = self.bytes_to_copy();
-        }
         let (since_ms, third) = (since_ms?, self.erasures.deadline? / 3);
         let waited = Duration::from_millis(time.uptime_ms.cast_unsigned().saturating_sub(since_ms));
         let left_of = |wait: Duration| Some(wait.saturating_sub(waited)).filter(|it| !it.is_zero());
@@ -177,24 +187,21 @@ impl Store {
     }
 
     pub(super) fn join_erasure(&mut self, shared_before: SharedFile) {
-        self.erasures.copying = Some(self.plan_copying(shared_before));
-    }
-
-    fn plan_copying(&self, shared_before: SharedFile) -> Copying {
         let cut = self.logs.iter().filter(|(_, log)| log.hides_records());
         let starts = cut.map(|(&id, log)| (id, log.start())).collect();
-        Copying { shared_before, starts, is_due: false, tried: BTreeSet::new() }
+        self.erasures.copying =
+            Some(Copying { shared_before, starts, is_due: false, tried: BTreeSet::new() });
     }
 
-    fn bytes_to_copy(&self) -> u64 {
-        // Even a tiny copy costs two files and their syncs.
-        let bytes = |copying: &Copying| {
-            self.segments_to_copy(copying).map(|it| it.bytes().max(self.limits.index_interval)).sum()
+    /// One log's part in [`Erasures::bytes_to_copy`].
+    pub(super) fn bytes_to_erase_from(&self, id: PartitionId) -> u64 {
+        let Some(log) = self.logs.get(&id) else { return 0 };
+        let (shared_before, start) = match &self.erasures.copying {
+            Some(copying) => (copying.shared_before, copying.starts.get(&id).copied()),
+            None => (self.wal.status.first_unused_shared_file, Some(log.start())),
         };
-        self.erasures
-            .copying
-            .as_ref()
-            .map_or_else(|| bytes(&self.plan_copying(self.wal.status.first_unused_shared_file)), bytes)
+        // Even a tiny copy costs two files and their syncs.
+        segments_to_copy(log, shared_before, start).map(|it| it.bytes().max(self.limits.index_interval)).sum()
     }
 
     fn wait_for_erasure(&self) -> Duration {
@@ -204,14 +211,8 @@ impl Store {
     }
 
     fn segments_to_copy<'a>(&'a self, erasure: &'a Copying) -> impl Iterator<Item = &'a Segment> {
-        self.logs.iter().flat_map(move |(id, log)| {
-            let start = erasure.starts.get(id);
-            let is_shared =
-                |it: &Segment| it.shared.is_some_and(|shared| shared.first < erasure.shared_before);
-            log.segments().iter().filter(move |it| {
-                is_shared(it) || start.is_some_and(|&start| log.hides_records_in(it, start))
-            })
-        })
+        let Copying { shared_before, starts, .. } = erasure;
+        self.logs.iter().flat_map(|(id, log)| segments_to_copy(log, *shared_before, starts.get(id).copied()))
     }
 
     pub(super) fn needs_erasing_checkpoint(&self) -> bool {

@@ -76,6 +76,7 @@ struct Running {
     next_in: Option<Duration>,
     lap_ends: Option<Moment>,
     wasted: Option<FileId>,
+    to_erase: u64,
 }
 
 impl Sweep {
@@ -106,10 +107,13 @@ impl Store {
             next_in: None,
             lap_ends: None,
             wasted: None,
+            to_erase: 0,
         };
         let running =
             sweep.running.take().or_else(|| sweep.due.take_if(|due| *due <= now.at).map(|_| begin()));
-        let Some(Running { began, mut left, refill, mut next_in, mut lap_ends, mut wasted }) = running else {
+        let Some(Running { began, mut left, refill, mut next_in, mut lap_ends, mut wasted, mut to_erase }) =
+            running
+        else {
             return;
         };
         let time = self.timekeeper.time(now);
@@ -167,11 +171,13 @@ impl Store {
             lap_ends = earliest([lap_ends, log.expire_producers(uptime)]);
         }
         self.wal_high_watermarks(&ids);
+        to_erase += ids.iter().map(|&id| self.bytes_to_erase_from(id)).sum::<u64>();
         if !left.is_empty() {
             mark!("storage: a sweep goes on in the next poll");
-            self.sweep.running = Some(Running { began, left, refill, next_in, lap_ends, wasted });
+            self.sweep.running = Some(Running { began, left, refill, next_in, lap_ends, wasted, to_erase });
             return;
         }
+        self.erasures.bytes_to_copy = to_erase;
         let next_in = next_in.into_iter().chain(self.review_erasure(now.at, time)).min();
         self.sweep.due = earliest([
             self.sweep.due,
