@@ -47,6 +47,7 @@ mod reading;
 mod refusals;
 mod replicas;
 mod restores;
+mod returning_rack;
 mod revocations;
 mod slow_brokers;
 mod slow_networks;
