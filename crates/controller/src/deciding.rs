@@ -68,7 +68,7 @@ impl Parts {
     /// Acts on what brokers have asked and reported, and holds the elections that follow.
     fn hear_brokers(&mut self, now: Now, draft: &mut Draft) {
         self.witnesses.review(draft);
-        let mut requests = self.inbox.take_requests();
+        let mut requests = self.inbox.take_requests(now.at);
         self.frames.record_before(draft, &requests);
         self.floating.hear(draft, &mut requests);
         brokers::change_duties(draft, &requests);

@@ -9,6 +9,7 @@ use shoal_metadata::{Admin, FencingToken, Image, Refusal, Request};
 
 use crate::admin::queue::{Asked, Queue};
 use crate::in_sync;
+use crate::registrations::Registrations;
 use crate::routine::{ROUTINE_WAIT, RoutineProposals};
 
 /// A controller that could not act on a verdict for longer may itself have been the one cut off.
@@ -33,6 +34,7 @@ pub struct Inbox {
     /// When the oldest request has waited long enough.
     deadline: Option<Moment>,
     pub proposals: RoutineProposals,
+    registrations: Registrations,
     admins: Queue,
     /// When the admin requests were first postponed, if some have waited ever since.
     backlog_since: Option<Moment>,
@@ -51,9 +53,13 @@ impl Inbox {
             || !self.admins.is_empty() && self.postponed_until.is_none()
     }
 
-    /// Moves the in-sync proposals that can wait out of the way, and drops those that are out of date.
+    /// Moves the registrations and in-sync proposals that can wait out of the way, and drops proposals that are out of date.
     fn sort_requests(&mut self, now: Moment, image: &Image) {
         for (from, mut request) in self.requests.split_off(self.routine) {
+            if Registrations::can_wait(image, from, &request) {
+                self.registrations.add(now, image, from, request);
+                continue;
+            }
             if let Request::ChangeInSync(proposals) = &mut request {
                 proposals.retain(|proposal| in_sync::subject(image, from, proposal).is_some());
                 let routine = proposals.extract_if(.., |proposal| proposal.is_routine(image));
@@ -71,7 +77,7 @@ impl Inbox {
     }
 
     pub fn deadline(&self) -> Option<Moment> {
-        earliest([self.deadline, self.proposals.deadline(), self.postponed_until])
+        earliest([self.deadline, self.proposals.deadline(), self.registrations.deadline(), self.postponed_until])
     }
 
     pub fn add_verdict(&mut self, now: Moment, verdict: Verdict) {
@@ -143,9 +149,11 @@ impl Inbox {
         self.requests.retain(|(from, request)| !(request.is_return() && condemned.contains(&from.id)));
     }
 
-    pub fn take_requests(&mut self) -> Vec<(Sender, Request)> {
+    pub fn take_requests(&mut self, now: Moment) -> Vec<(Sender, Request)> {
         (self.requested, self.routine, self.deadline) = (0, 0, None);
-        mem::take(&mut self.requests)
+        let mut requests = self.registrations.take(now);
+        requests.append(&mut self.requests);
+        requests
     }
 
     pub fn add_admin(&mut self, token: u64, admin: Admin, fencing_token: Option<FencingToken>) {

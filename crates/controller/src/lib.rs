@@ -31,6 +31,7 @@ mod owed_compactions;
 mod placement;
 mod reassignment;
 mod recovery;
+mod registrations;
 mod repair;
 mod resignation;
 mod routine;

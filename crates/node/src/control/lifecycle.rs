@@ -10,6 +10,8 @@ use shoal_metadata::{BrokerState, Claim, Copied, Image, Listeners, LogDisk, Regi
 use super::addresses::OwnAddress;
 
 const ASK_AGAIN: Duration = Duration::from_millis(200);
+/// The pause between repeats of a registration doubles up to this. A whole rack may be asking a controller that is busy.
+const LONGEST_PAUSE: Duration = Duration::from_millis(800);
 /// How long a run at another address may keep our id before we give up. It may be stopping, as when a pod is made anew.
 const ID_IN_USE: Duration = Duration::from_secs(8);
 const HAND_OVER_LIMIT: Duration = Duration::from_secs(4);
@@ -57,7 +59,14 @@ pub struct Lifecycle {
     exit_at: Option<Moment>,
     /// When we exit if the quorum does not need us again before.
     linger_until: Option<Moment>,
-    asked: Option<(Request, BrokerId, Moment)>,
+    asked: Option<Asked>,
+}
+
+struct Asked {
+    request: Request,
+    of: BrokerId,
+    at: Moment,
+    pause: Duration,
 }
 
 /// A run with our id and another address, which the controller's monitors still hear.
@@ -150,16 +159,20 @@ impl Lifecycle {
             self.asked = None;
             return None;
         };
-        if matches!(&self.asked, Some((same, of, at)) if *same == request && *of == controller && now - *at < ASK_AGAIN)
-        {
+        let earlier = self.asked.as_ref().filter(|it| it.request == request && it.of == controller);
+        if earlier.is_some_and(|it| now < it.at + it.pause) {
             return None;
         }
-        self.asked = Some((request.clone(), controller, now));
+        // At a new address, it is the repeats that keep the monitors looking for the run on record.
+        let on_record = world.image.broker(self.me.id).map(|it| it.registration.peer_address);
+        let backs_off = matches!(request, Request::Register { .. }) && on_record == Some(self.me.peer_address) /*T*/ && !shoal_base::off("REPEAT") /*t*/;
+        let pause = earlier.filter(|_| backs_off).map_or(ASK_AGAIN, |it| LONGEST_PAUSE.min(2 * it.pause));
+        self.asked = Some(Asked { request: request.clone(), of: controller, at: now, pause });
         Some(Step::Ask(request.into()))
     }
 
     pub fn deadline(&self) -> Option<Moment> {
-        earliest([self.exit_at, self.linger_until, self.asked.as_ref().map(|&(.., at)| at + ASK_AGAIN)])
+        earliest([self.exit_at, self.linger_until, self.asked.as_ref().map(|it| it.at + it.pause)])
     }
 
     fn wish(&mut self, now: Moment, world: &Circumstances) -> Result<Option<Request>, String> {

@@ -14,6 +14,8 @@ use shoal_storage::Health;
 const WHEN_WELL: Duration = Duration::from_millis(500);
 const WHEN_STALLED: Duration = Duration::from_millis(100);
 const REPORT_EVERY: Duration = Duration::from_millis(200);
+/// On a congested network every broker has a queue. The controller remembers that for 2 s.
+const REPORT_A_QUEUE_EVERY: Duration = Duration::from_millis(600);
 /// A peer's word that it has newer metadata is believed for this long, since the peer may be from a history
 /// that an operator has overridden. The monitors repeat their word far more often to a broker that stalls.
 const HEARSAY_LASTS: Duration = Duration::from_secs(4);
@@ -28,6 +30,7 @@ pub struct Vitals {
     reports: u64,
     /// When the last report was made, if it told of trouble in this broker itself.
     trouble_reported_at: Option<Moment>,
+    queue_reported_at: Option<Moment>,
     /// The data plane answers its first health check once it has recovered its logs.
     pub has_started: bool,
     pub disk_full: bool,
@@ -54,6 +57,7 @@ impl Default for Vitals {
             missing_metadata: None,
             reports: 0,
             trouble_reported_at: None,
+            queue_reported_at: None,
             has_started: false,
             disk_full: false,
             load: Load::default(),
@@ -120,7 +124,10 @@ impl Vitals {
             Some(at) => now - at >= REPORT_EVERY || !report.has_own_trouble(),
             None => report.has_own_trouble(),
         };
-        (is_due || report.peers != PeerHealth::default()).then(|| {
+        let PeerHealth { late, lost, are_most_queued, .. } = &report.peers;
+        let is_queue_due = *are_most_queued && (self.queue_reported_at.is_none_or(|at| now - at >= REPORT_A_QUEUE_EVERY) /*T*/ || shoal_base::off("HEALTH") /*t*/);
+        (is_due || is_queue_due || !late.is_empty() || !lost.is_empty()).then(|| {
+            self.queue_reported_at = report.peers.are_most_queued.then_some(now).or(self.queue_reported_at);
             self.reports += 1;
             self.trouble_reported_at = report.has_own_trouble().then_some(now);
             Box::new(report)

@@ -47,6 +47,8 @@ impl<C: Copy> Routes<C> {
                 Some((*connection, message))
             }
             Route::Waiting { queue, is_resting } => {
+                // Its sender cannot know that the last one has yet to leave.
+                queue.retain(|(_, waiting)| *waiting != message /*T*/ || shoal_base::off("DEDUP") /*t*/);
                 let mut bytes: usize = queue.iter().map(|(_, waiting)| waiting.len()).sum();
                 while queue.len() >= MAX_WAITING || bytes >= Self::MAX_BACKLOG_BYTES {
                     bytes -= queue.pop_front().map_or(0, |(_, oldest)| oldest.len());

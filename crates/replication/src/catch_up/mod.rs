@@ -11,6 +11,7 @@ mod rounds;
 mod sender;
 pub mod shared_pace;
 mod sounding;
+mod usual;
 pub mod window;
 
 use std::collections::BTreeMap;
@@ -126,5 +127,9 @@ impl CatchUp {
     pub fn review(&mut self, cx: &mut Context, roles: &mut Roles) {
         self.senders.values_mut().for_each(|sender| sender.review(cx, roles));
         self.receivers.review(cx, roles);
+        for peer in cx.broker.links.peers() {
+            let has_transfer = self.senders.get(&peer.who.id).is_some_and(Sender::has_paced_logs);
+            peer.link.iter_mut().for_each(|link| link.backlog.has_transfer = has_transfer);
+        }
     }
 }

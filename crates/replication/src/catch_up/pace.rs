@@ -6,18 +6,20 @@
 //!
 //! It is a rate, and not a smaller window, because a window on a long line sends in bursts.
 
-use std::collections::VecDeque;
 use std::mem;
-use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use shoal_base::{Moment, Threshold, mark, threshold};
 
+use super::usual::{Usual, Waits};
+use super::window::Background;
+
 const INTERVAL: Duration = Duration::from_millis(100);
-/// What is usual is known from so many intervals, for so long.
-const USUAL_INTERVALS: RangeInclusive<usize> = 5..=25;
-const USUAL_FOR: Duration = Duration::from_secs(60);
-const TOLERATED: f64 = 1.2;
+/// Once nothing has been sent for this long, all that is usual has been learnt since.
+const UNDISTURBED_AFTER: Duration = Duration::from_millis(2500);
+/// If writers still suffer after so long at the least rate, their waits have grown for another reason. Sooner than that, the reason
+/// may be that their followers feed a returned rack too.
+const HOLDS_BACK_FOR: Duration = Duration::from_secs(3);
 /// With these the rate settles where two intervals in five are too slow.
 const RISE: f64 = 1.25;
 const FALL: f64 = 0.7;
@@ -63,9 +65,13 @@ pub struct Pace {
     now: Moment,
     interval: Interval,
     last_write: Option<Moment>,
-    usual: VecDeque<Duration>,
-    usual_as_of: Moment,
+    usual: Usual,
+    /// Its median, as of the last time that nothing had been sent for a while.
+    undisturbed: Duration,
+    last_sent: Option<Moment>,
     is_at_least_rate: bool,
+    /// The end of the last interval in which something was sent at more than that.
+    last_above_least: Moment,
     /// The bytes lately sent, beyond [`LEAST_OUTRUN`].
     ground: f64,
     paced: Debt,
@@ -77,16 +83,15 @@ pub struct Pace {
 #[derive(Default)]
 pub(super) struct Interval {
     began: Moment,
-    writes: u32,
-    waited: Duration,
+    waits: Waits,
     sent: usize,
     missed: usize,
 }
 
 impl Interval {
-    pub fn note_wait(&mut self, wait: Duration) {
-        self.writes += 1;
-        self.waited += wait;
+    /// Of a write that needed so many followers.
+    pub fn note_wait(&mut self, wait: Duration, followers: usize) {
+        self.waits.note(wait, followers);
     }
 
     /// A follower, or the object store, has fallen so much further behind.
@@ -139,8 +144,7 @@ impl Pace {
 
     /// Adds the waits and the missed bytes that a decider has noted.
     pub(super) fn add(&mut self, noted: Interval) {
-        self.interval.writes += noted.writes;
-        self.interval.waited += noted.waited;
+        self.interval.waits.add(noted.waits);
         self.interval.missed += noted.missed;
     }
 
@@ -156,47 +160,54 @@ impl Pace {
         }
     }
 
-    fn judge(&mut self, Interval { began, writes, waited, sent, missed }: Interval) {
+    fn judge(&mut self, Interval { began, waits, sent, missed }: Interval) {
         let Factors { first_rate, rise, outrun } = self.factors;
         let seconds = (self.now - began).as_secs_f64();
         self.ground *= (-seconds / GROUND_OVER.as_secs_f64()).exp();
         self.ground += sent as f64 - LEAST_OUTRUN * missed as f64;
-        let least = LEAST_RATE.get() as f64 + outrun * missed as f64 / seconds;
-        let (first, used) = (first_rate * LEAST_RATE.get() as f64, sent as f64 / seconds);
+        let least = LEAST_RATE.get() as f64 /*T*/ * shoal_base::knob("SCALE", 1.0) * shoal_base::knob("LEAST", 1.0) /*t*/ + outrun * missed as f64 / seconds;
+        let (first, used) = (first_rate * LEAST_RATE.get() as f64 /*T*/ * shoal_base::knob("FIRST", 1.0) /*t*/ /*T*/ * shoal_base::knob("SCALE", 1.0) /*t*/, sent as f64 / seconds);
         let mut rate = self.paced.per_second.unwrap_or(f64::INFINITY).min(first.max(2.0 * used));
-        let mut suffers = false;
-        if let Some(wait) = waited.checked_div(writes) {
-            self.last_write = Some(began);
-            if sent == 0 || self.is_at_least_rate {
-                self.usual.push_front(wait);
-                self.usual.truncate(*USUAL_INTERVALS.end());
-                self.usual_as_of = self.now;
-            } else if self.now - self.usual_as_of > USUAL_FOR {
-                self.usual.clear();
+        if sent > 0 {
+            self.last_sent = Some(self.now);
+            if !self.is_at_least_rate {
+                self.last_above_least = self.now;
             }
+        }
+        if let Some(wait) = waits.mean() {
+            self.last_write = Some(began);
             // Writers are taken to suffer until the least rate has shown what is usual.
-            suffers = sent > 0 && self.usual().is_none_or(|usual| wait > usual.mul_f64(TOLERATED));
+            let is_exceeded = self.usual.is_exceeded_by(self.now, waits);
+            let suffers = sent > 0 && is_exceeded.unwrap_or(true);
             mark!("replication: catching up slows down for live writes", if suffers);
+            /*T*/ mark!("T suffers", if suffers); mark!("T fine", if sent > 0 && !suffers); mark!("T atleast", if sent > 0 && self.is_at_least_rate); /*t*/
+            // Harm shows only once the writes that it has met are done, so the rate rises more slowly where they take long.
+            let rise = rise.powf(INTERVAL.div_duration_f64(INTERVAL.max(2 * wait /*T*/ .mul_f64(shoal_base::knob("LAG", 1.0)) /*t*/)));
             rate = if suffers { rate.min(used) * FALL } else { rate * rise };
+            self.learn(began, waits, is_exceeded);
+            /*T*/ if sent > 0 { tracing::info!("PACE used {:.1} wait {:?} suffers {suffers} next {:.1} least {:.1} usual {:?} ground {}", used / 1e6, wait.as_millis(), rate / 1e6, least / 1e6, self.usual.median(self.now), self.ground < -1.0); } /*t*/
         }
         let has_writers = self.last_write.is_some_and(|at| self.now - at < IDLE);
-        let was_at_least_rate = mem::replace(&mut self.is_at_least_rate, has_writers && rate <= least);
-        if self.is_at_least_rate && !was_at_least_rate && suffers {
-            // Slowing down has not helped.
-            self.usual.clear();
-        }
+        self.is_at_least_rate = has_writers && rate <= least;
         self.paced.per_second = has_writers.then_some(rate.max(least));
     }
 
-    /// Whether followers get so little, beside what they miss meanwhile, that they would hardly ever catch up.
-    pub fn loses_ground(&self) -> bool {
-        self.ground < -1.0
+    /// A write that has waited behind old data must not pass for a usual one, or the rate would climb on its own harm.
+    fn learn(&mut self, began: Moment, waits: Waits, is_exceeded: Option<bool>) {
+        let (wait, held_back_for) = (waits.mean().unwrap_or_default(), began - self.last_above_least);
+        let quiet_for = self.last_sent.map_or(Duration::MAX, |at| began - at);
+        if quiet_for >= wait || is_exceeded.is_none() && held_back_for >= wait {
+            self.usual.learn(self.now, waits);
+        } else if is_exceeded == Some(true) && held_back_for >= HOLDS_BACK_FOR {
+            self.usual = Usual::default();
+        }
+        if quiet_for > UNDISTURBED_AFTER {
+            self.undisturbed = self.usual.median(self.now).unwrap_or_default();
+        }
     }
 
-    fn usual(&self) -> Option<Duration> {
-        let mut waits = Vec::from(self.usual.clone());
-        waits.sort_unstable();
-        USUAL_INTERVALS.contains(&waits.len()).then(|| waits[waits.len() / 2])
+    pub fn background(&self) -> Background {
+        Background { usual_wait: self.undisturbed, loses_ground: self.ground < -1.0 }
     }
 
     /// What is in less of a hurry must wait.
@@ -245,7 +256,7 @@ mod tests {
             pace.charge(Hurry::Paced, MB * usize::from(sent[sent.len() - 1]));
             pace.interval.note_missed(missed_mb * MB / 1000);
             let rate = 10 * sent.iter().rev().take(100).filter(|it| **it).count();
-            wait_ms(rate).into_iter().for_each(|ms| pace.interval.note_wait(Duration::from_millis(ms)));
+            wait_ms(rate).into_iter().for_each(|ms| pace.interval.note_wait(Duration::from_millis(ms), 2));
         }
         sent.iter().rev().take(1000).filter(|it| **it).count()
     }

@@ -127,6 +127,7 @@ impl Sender {
 
     pub fn begin(&mut self, cx: &mut Context, session: Session, number: u64, from: Offset, hurry: Hurry) {
         mark!("replication: a transfer begins");
+        /*T*/ mark!("T 4 transfer"); /*t*/
         self.forget(session.partition);
         let (stage, unwritten) = (Stage::Offered(cx.now.at), VecDeque::new());
         let log =
@@ -153,7 +154,7 @@ impl Sender {
                 }
                 let most = self.connections.open.len() * RANGES_OF_A_CONNECTION * RANGE_BYTES.get();
                 while let Some((_, bytes, at)) = log.unwritten.pop_front_if(|(end, ..)| *end <= until) {
-                    self.window.confirm(bytes, cx.now.at - at, most, cx.broker.pace.loses_ground);
+                    self.window.confirm(bytes, cx.now.at - at, most, cx.broker.pace.background);
                 }
             }
             TransferAnswer::Adopted { until, end } if end <= until && until <= log.asked => {
@@ -219,6 +220,10 @@ impl Sender {
                 None => _ = self.forget(id),
             }
         }
+    }
+
+    pub fn has_paced_logs(&self) -> bool {
+        self.logs.values().any(|log| log.hurry == Hurry::Paced)
     }
 
     pub fn held_bytes(&self) -> usize {
@@ -293,6 +298,10 @@ impl Sender {
                 .min(for_the_work);
             self.connections.dial_up_to(wanted, outputs);
         }
+        // The first connection is made while the offer is on its way.
+        if self.logs.values().take(1).any(|log| matches!(log.stage, Stage::Offered(_))) && self.round_trip.is_none() /*T*/ && !shoal_base::off("DIAL") /*t*/ {
+            self.connections.dial_up_to(1, outputs);
+        }
         while !self.connections.open.is_empty()
             && self.window.has_room(least_window(senders))
             && let least_hurry = cx.broker.pace.least_hurry()
@@ -337,6 +346,7 @@ impl Sender {
             self.slots.remove(at);
         }
 
+        /*T*/ mark!("T 5 range"); /*t*/
         self.window.in_flight += batches.len();
         log.unwritten.push_back((until, batches.len(), cx.now.at));
         cx.broker.pace.charge(log.hurry, batches.len());

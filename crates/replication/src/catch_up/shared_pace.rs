@@ -6,6 +6,7 @@ use std::time::Duration;
 use shoal_base::{Decider, Moment};
 
 use super::pace::{Hurry, Interval, Pace};
+use super::window::Background;
 
 pub struct SharedPace {
     pace: Arc<Mutex<Pace>>,
@@ -14,8 +15,8 @@ pub struct SharedPace {
     noted: Interval,
     /// All that this decider has ever sent to followers that were behind.
     pub sent: u64,
-    /// As of the last poll. See [`Pace::loses_ground`].
-    pub loses_ground: bool,
+    /// As of the last poll.
+    pub background: Background,
     /// When it may send again, if it must wait.
     deadline: Option<Moment>,
 }
@@ -27,13 +28,13 @@ impl SharedPace {
             decider,
             noted: Interval::default(),
             sent: 0,
-            loses_ground: false,
+            background: Background::default(),
             deadline: None,
         }
     }
 
-    pub fn note_wait(&mut self, wait: Duration) {
-        self.noted.note_wait(wait);
+    pub fn note_wait(&mut self, wait: Duration, followers: usize) {
+        self.noted.note_wait(wait, followers);
     }
 
     pub fn note_missed(&mut self, bytes: usize) {
@@ -43,10 +44,10 @@ impl SharedPace {
     pub fn advance(&mut self, now: Moment, throttle: u64) {
         let noted = std::mem::take(&mut self.noted);
         self.deadline = None;
-        self.loses_ground = self.change(|pace| {
+        self.background = self.change(|pace| {
             pace.add(noted);
             pace.advance(now, throttle);
-            pace.loses_ground()
+            pace.background()
         });
     }
 

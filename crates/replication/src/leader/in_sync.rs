@@ -132,7 +132,9 @@ impl Leader {
 
         for (follower, &fitness) in self.followers.iter_mut().zip(&fitness) {
             let joining = !follower.is_in_sync() && fitness != Fitness::Unfit;
+            /*T*/ mark!("T 8 joining", if joining && !follower.joining); /*t*/
             if std::mem::replace(&mut follower.joining, joining) && !joining {
+                /*T*/ mark!("T probation"); /*t*/
                 put_on_probation(cx, follower);
             }
         }
@@ -173,6 +175,7 @@ impl Leader {
                 put_on_probation(cx, follower);
             }
         }
+        /*T*/ mark!("T 9 proposed", if admits); mark!("T dropped", if drops); /*t*/
         self.proposer.propose(self.id, members);
     }
 
@@ -218,8 +221,8 @@ impl Leader {
             ReplicaState::Behind => {
                 let serving = cx.may(follower.broker, Task::StayInSync);
                 let now = cx.now.at;
-                let welcome =
-                    needed || cx.broker.links.peer(follower.broker).is_some_and(|p| !p.is_on_probation(now));
+                let is_ready = |peer: &mut Peer| !peer.is_on_probation(now) && !peer.is_returning(now);
+                let welcome = needed || cx.broker.links.peer(follower.broker).is_some_and(is_ready);
                 let close =
                     at_the_tail && lag < PROMPT + usual && follower.durability.records.synced.is_some();
                 // A demoted broker may be slow only at work that no write waits for.

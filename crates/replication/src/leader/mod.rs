@@ -301,7 +301,7 @@ impl Leader {
             !self.writes.are_waiting() || self.followers.isr_size() >= self.followers.min_isr,
             "no write waits while the ISR is too small"
         );
-        self.writes.acknowledge_until(cx, known);
+        self.writes.acknowledge_until(cx, known, self.followers.iter().filter(|it| it.counts()).count());
     }
 
     /// Raises the high watermark, and has every copy sync it.

@@ -98,9 +98,15 @@ impl Writes {
         }
     }
 
-    pub fn acknowledge_until(&mut self, cx: &mut Context, known: Offset) {
+    /// The writes have waited for so many followers.
+    pub fn acknowledge_until(&mut self, cx: &mut Context, known: Offset, followers: usize) {
         if known > self.acknowledged {
             (self.acknowledged, self.stuck) = (known, false);
+            let done = self.waiting.iter().take_while(|write| write.end <= known);
+            for wait in done.filter(|write| write.written.is_new).map(|write| cx.now.at - write.since) {
+                cx.broker.pace.note_wait(wait, followers);
+                cx.broker.upload_pace.note_wait(wait, followers);
+            }
             self.acknowledge(cx);
         }
     }
@@ -110,8 +116,6 @@ impl Writes {
         while let Some(done) = self.waiting.pop_front_if(|first| first.end <= self.acknowledged) {
             if done.written.is_new {
                 self.write_stall.end();
-                cx.broker.pace.note_wait(cx.now.at - done.since);
-                cx.broker.upload_pace.note_wait(cx.now.at - done.since);
             }
             cx.notices.push_back(Notice::Written(done.waiter, Ok(done.written)));
         }

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use shoal_base::{Moment, PartitionId};
 
 use crate::catch_up::pace::Hurry;
-use crate::catch_up::window::Window;
+use crate::catch_up::window::{Background, Window};
 
 /// As rounds count their batches. In bytes, the link's own window bounds them.
 const LARGEST_WINDOW: usize = 64 << 20;
@@ -18,6 +18,8 @@ pub struct Backlog {
     pub awaited: VecDeque<PartitionId>,
     /// Each with whether it is awaited.
     pub loading: Vec<(PartitionId, bool)>,
+    /// As of the last review, a transfer is under way for a replica that is not being moved.
+    pub has_transfer: bool,
     pub(super) window: Window,
     pub(super) rounds: VecDeque<Round>,
 }
@@ -40,9 +42,9 @@ impl Backlog {
         self.rounds.push_back(Round { end, size, sent_at: now });
     }
 
-    pub fn note_credit(&mut self, now: Moment, credited: u64, loses_ground: bool) {
+    pub fn note_credit(&mut self, now: Moment, credited: u64, background: Background) {
         while let Some(round) = self.rounds.pop_front_if(|round| round.end <= credited) {
-            self.window.confirm(round.size, now - round.sent_at, LARGEST_WINDOW, loses_ground);
+            self.window.confirm(round.size, now - round.sent_at, LARGEST_WINDOW, background);
         }
         if self.rounds.is_empty() && self.loading.is_empty() && self.is_empty() {
             self.window = Window::default();

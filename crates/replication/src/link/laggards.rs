@@ -1,10 +1,15 @@
 //! When a partition enters a link's [backlog](super::backlog), and when the link has room to serve that.
 
-use shoal_base::PartitionId;
+use std::time::Duration;
+
+use shoal_base::{Moment, PartitionId};
 
 use super::backlog::Backlog;
 use super::peer::{Link, Peer};
 use crate::catch_up::pace::Hurry;
+
+/// For so long, the replicas of a broker that has returned wait for each other before they join the ISR.
+const RETURN_TAKES: Duration = Duration::from_secs(10);
 
 impl Link {
     /// Half of the window is left to the partitions that are not behind. They can delay a round, but not prevent it.
@@ -36,6 +41,14 @@ impl Peer {
 
     pub fn has_backlog(&self) -> bool {
         self.link.as_ref().is_some_and(|link| !link.backlog.is_empty())
+    }
+
+    /// Whether the link is new, and still carries what the peer has missed. Writes that needed the peer would wait behind that.
+    pub fn is_returning(&self, now: Moment) -> bool {
+        self.link.as_ref().is_some_and(|Link { since, backlog, .. }| {
+            let has_rounds = backlog.queues[Hurry::Paced as usize..].iter().any(|it| !it.is_empty()) || !backlog.loading.is_empty();
+            now - *since < RETURN_TAKES && (backlog.has_transfer || has_rounds) /*T*/ && !shoal_base::off("JOIN") /*t*/
+        })
     }
 
     pub fn is_ready_for_round(&self, least_hurry: Hurry, round_bytes: usize) -> bool {

@@ -17,6 +17,7 @@ use super::channels::{ByChannel, Channel};
 use super::confirmations::Point;
 use super::delivery::Dues;
 use super::harm::Harm;
+use crate::catch_up::window::Background;
 use crate::message::{FromFollower, FromLeader, Message, Session};
 use crate::notice::LinkId;
 use crate::seat::Gauges;
@@ -75,7 +76,7 @@ pub struct Peer {
 /// All that ends with a connection.
 pub struct Link {
     id: LinkId,
-    since: Moment,
+    pub(super) since: Moment,
     pub channels: ByChannel<Channel>,
     /// What is to be said outside those.
     asides: Vec<Order>,
@@ -254,7 +255,7 @@ impl Peer {
         self.link.iter_mut().for_each(|link| link.answer_times.note_send(now, link.sent));
     }
 
-    pub fn credit(&mut self, now: Moment, bytes: usize, loses_ground: bool) {
+    pub fn credit(&mut self, now: Moment, bytes: usize, background: Background) {
         if let Some(link) = &mut self.link {
             let bytes = (bytes as u64).min(link.sent - link.credited);
             link.credited += bytes;
@@ -262,7 +263,7 @@ impl Peer {
                 self.dues.note_confirmed(bytes);
             }
             link.answer_times.note_credit(now, link.credited, link.sent);
-            link.backlog.note_credit(now, link.credited, loses_ground);
+            link.backlog.note_credit(now, link.credited, background);
             self.on_trial_since.take_if(|_| now - link.since >= TRIAL);
         }
     }
@@ -312,6 +313,7 @@ impl Peer {
     }
 
     pub(super) fn connected(&mut self, greeting: &Greeting, now: Moment) {
+        /*T*/ mark!("T 1 link"); /*t*/
         let (asides, backlog, answer_times, early) = Default::default();
         self.is_out_of_reach = false;
         self.link = Some(Link {

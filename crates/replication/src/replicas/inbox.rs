@@ -200,12 +200,12 @@ impl Replicas {
                 Message::Dismissed(_) => {}
                 Message::Ping => cx.broker.links.reply(way, &Message::Credit(0)),
                 Message::Credit(bytes) => {
-                    let loses_ground = cx.broker.pace.loses_ground;
+                    let background = cx.broker.pace.background;
                     cx.broker
                         .links
                         .peer(from)
                         .into_iter()
-                        .for_each(|peer| peer.credit(arrived_at, bytes, loses_ground))
+                        .for_each(|peer| peer.credit(arrived_at, bytes, background))
                 }
                 Message::Probe => {
                     self.roles.keys().take(1).for_each(|&id| cx.disk.store.touch(id));
