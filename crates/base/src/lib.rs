@@ -76,7 +76,3 @@ pub fn crc32c_of_pieces<'a>(pieces: impl Iterator<Item = &'a [u8]>) -> u32 {
     pieces.for_each(|piece| digest.update(piece));
     digest.finalize() as u32
 }
-/*T*/
-pub fn off(name: &str) -> bool { static O: std::sync::OnceLock<String> = std::sync::OnceLock::new(); O.get_or_init(|| std::env::var("OFF").unwrap_or_default()).split(',').any(|it| it == name || it == "ALL") }
-pub fn knob(name: &str, usual: f64) -> f64 { static O: std::sync::OnceLock<Vec<(String, f64)>> = std::sync::OnceLock::new(); O.get_or_init(|| std::env::vars().filter_map(|(k, v)| Some((k, v.parse().ok()?))).collect()).iter().find(|it| it.0 == name).map_or(usual, |it| it.1) }
-/*t*/

@@ -77,7 +77,12 @@ impl Inbox {
     }
 
     pub fn deadline(&self) -> Option<Moment> {
-        earliest([self.deadline, self.proposals.deadline(), self.registrations.deadline(), self.postponed_until])
+        earliest([
+            self.deadline,
+            self.proposals.deadline(),
+            self.registrations.deadline(),
+            self.postponed_until,
+        ])
     }
 
     pub fn add_verdict(&mut self, now: Moment, verdict: Verdict) {

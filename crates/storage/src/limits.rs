@@ -75,9 +75,9 @@ pub struct Limits {
 impl Default for Limits {
     fn default() -> Self {
         Self {
-            unflushed: /*T*/ (shoal_base::knob("SCALE", 1.0) * 100.0) as u64 * /*t*/ 16 * MB /*T*/ / 100 /*t*/,
+            unflushed: 16 * MB,
             unflushed_of_a_log: 16 * KB,
-            cached: /*T*/ (shoal_base::knob("SCALE", 1.0) * 100.0) as u64 * /*t*/ 24 * MB /*T*/ / 100 /*t*/,
+            cached: 24 * MB,
             loaded: 16 * MB,
             linger: Duration::from_secs(2),
             backlog: 64 * MB,

@@ -121,17 +121,6 @@ impl Sim {
         self.world().network.distances[broker.0 as usize] = delay;
     }
 
-    /// Draws each machine's own delay anew four times a second, for ever. `spread` is the deviation of its logarithm.
-    pub async fn wander(&self, round_trip: Duration, spread: f64) {
-        loop {
-            self.sleep(crate::ms(250) / self.brokers().len() as u32).await;
-            // Twelve draws add up to a normal one.
-            let sum = self.roll(|dice| (0..12).map(|_| dice.between(0, 1000)).sum::<u64>());
-            let factor = (spread * (sum as f64 / 1000.0 - 6.0) - spread * spread / 6.0).exp();
-            self.set_distance(self.any_broker(), (round_trip / 2).mul_f64(factor).min(crate::ms(600)));
-        }
-    }
-
     pub fn set_round_trip(&self, round_trip: Duration) {
         info!("* round trips between brokers take {round_trip:?} more");
         self.world().network.distances.fill(round_trip / 2);

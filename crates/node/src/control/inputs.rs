@@ -40,7 +40,6 @@ impl ControlPlane {
                 if let Some((Envelope { from, cluster, .. }, body)) = self.open(&bytes)
                     && self.is_ours(cluster)
                 {
-                    /*T*/ shoal_base::mark!("T in udp", if self.active_controller.is_some()); /*t*/
                     self.membership.handle_message(now, from, body, Way::Udp);
                 }
             }
@@ -55,7 +54,6 @@ impl ControlPlane {
                     return self.outputs.push(ControlOutput::Exit(Err(reason)));
                 }
                 self.membership.handle_sign_of_life(from);
-                /*T*/ if cfg!(debug_assertions) && self.active_controller.is_some() { let t = match &body { Letter::Quorum(m) => format!("{m:?}").split("body: ").nth(1).unwrap_or("").to_owned(), Letter::Request(r) => format!("{r:?}"), Letter::Detour(_, r) => format!("Detour{r:?}"), _ => "Other".to_owned() }; let t: String = t.chars().take_while(|c| c.is_alphabetic()).collect(); shoal_base::marks::reach(format!("T in {t}").leak()); } /*t*/
                 if !(self.is_ours(cluster) && self.can_wait(&body)) {
                     self.handle_letter(now, from, cluster, body);
                 } else if let Some((from, body)) = self.backlog.offer((from, body)) {

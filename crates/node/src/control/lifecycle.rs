@@ -165,7 +165,8 @@ impl Lifecycle {
         }
         // At a new address, it is the repeats that keep the monitors looking for the run on record.
         let on_record = world.image.broker(self.me.id).map(|it| it.registration.peer_address);
-        let backs_off = matches!(request, Request::Register { .. }) && on_record == Some(self.me.peer_address) /*T*/ && !shoal_base::off("REPEAT") /*t*/;
+        let backs_off =
+            matches!(request, Request::Register { .. }) && on_record == Some(self.me.peer_address);
         let pause = earlier.filter(|_| backs_off).map_or(ASK_AGAIN, |it| LONGEST_PAUSE.min(2 * it.pause));
         self.asked = Some(Asked { request: request.clone(), of: controller, at: now, pause });
         Some(Step::Ask(request.into()))

@@ -125,7 +125,8 @@ impl Vitals {
             None => report.has_own_trouble(),
         };
         let PeerHealth { late, lost, are_most_queued, .. } = &report.peers;
-        let is_queue_due = *are_most_queued && (self.queue_reported_at.is_none_or(|at| now - at >= REPORT_A_QUEUE_EVERY) /*T*/ || shoal_base::off("HEALTH") /*t*/);
+        let is_queue_due =
+            *are_most_queued && (self.queue_reported_at.is_none_or(|at| now - at >= REPORT_A_QUEUE_EVERY));
         (is_due || is_queue_due || !late.is_empty() || !lost.is_empty()).then(|| {
             self.queue_reported_at = report.peers.are_most_queued.then_some(now).or(self.queue_reported_at);
             self.reports += 1;
@@ -175,6 +176,22 @@ impl Vitals {
             self.answered_at + WHEN_STALLED
         } else {
             self.answered_at + WHEN_WELL
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use shoal_base::BrokerId;
+
+    use super::*;
+
+    #[test]
+    fn a_queue_is_reported_less_often_than_a_lost_peer() {
+        for (lost, expected) in [(vec![], 5), (vec![BrokerId(1)], 30)] {
+            let (mut vitals, peers) = (Vitals::default(), PeerHealth { are_most_queued: true, lost, ..PeerHealth::default() });
+            let moments = (0..30).map(|tenths| Moment::START + Duration::from_millis(100 * tenths));
+            assert_eq!(moments.filter_map(|now| vitals.report(now, None, peers.clone())).count(), expected);
         }
     }
 }

@@ -48,7 +48,7 @@ impl<C: Copy> Routes<C> {
             }
             Route::Waiting { queue, is_resting } => {
                 // Its sender cannot know that the last one has yet to leave.
-                queue.retain(|(_, waiting)| *waiting != message /*T*/ || shoal_base::off("DEDUP") /*t*/);
+                queue.retain(|(_, waiting)| *waiting != message);
                 let mut bytes: usize = queue.iter().map(|(_, waiting)| waiting.len()).sum();
                 while queue.len() >= MAX_WAITING || bytes >= Self::MAX_BACKLOG_BYTES {
                     bytes -= queue.pop_front().map_or(0, |(_, oldest)| oldest.len());
@@ -124,5 +124,19 @@ impl<C: Copy> Routes<C> {
             self.due.front().map(|&(from, _)| from),
             (!self.routes.is_empty()).then_some(self.next_sweep),
         ])
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_message_that_is_repeated_while_there_is_no_connection_leaves_once() {
+        let (mut routes, to) = (Routes::default(), ([10, 0, 0, 1], 9093).into());
+        for message in ["call", "pull", "call", "call"] {
+            assert_eq!(routes.send(Moment::START, to, message.into()), None);
+        }
+        assert_eq!(routes.handle_opened(to, (), Moment::START), ["pull", "call"]);
     }
 }

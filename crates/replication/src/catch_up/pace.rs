@@ -1,8 +1,8 @@
 //! How fast this broker sends old data, to followers or to the object store: as fast as it can, until its own writers suffer.
 //!
 //! It notes the mean wait of the writes in each tenth of a second. The longest would vary by more than the harm that is sought.
-//! An interval that is well above the usual one lowers the rate, and any other raises it. What is usual is learnt whenever
-//! little or nothing is sent, so waits that have grown for another reason hold the rate down only for a moment.
+//! An interval that is well above the usual one lowers the rate, and any other raises it. What is [usual](super::usual) is learnt
+//! while nothing is sent. Waits that have grown for another reason hold the rate down only for seconds.
 //!
 //! It is a rate, and not a smaller window, because a window on a long line sends in bursts.
 
@@ -165,8 +165,8 @@ impl Pace {
         let seconds = (self.now - began).as_secs_f64();
         self.ground *= (-seconds / GROUND_OVER.as_secs_f64()).exp();
         self.ground += sent as f64 - LEAST_OUTRUN * missed as f64;
-        let least = LEAST_RATE.get() as f64 /*T*/ * shoal_base::knob("SCALE", 1.0) * shoal_base::knob("LEAST", 1.0) /*t*/ + outrun * missed as f64 / seconds;
-        let (first, used) = (first_rate * LEAST_RATE.get() as f64 /*T*/ * shoal_base::knob("FIRST", 1.0) /*t*/ /*T*/ * shoal_base::knob("SCALE", 1.0) /*t*/, sent as f64 / seconds);
+        let least = LEAST_RATE.get() as f64 + outrun * missed as f64 / seconds;
+        let (first, used) = (first_rate * LEAST_RATE.get() as f64, sent as f64 / seconds);
         let mut rate = self.paced.per_second.unwrap_or(f64::INFINITY).min(first.max(2.0 * used));
         if sent > 0 {
             self.last_sent = Some(self.now);
@@ -180,12 +180,10 @@ impl Pace {
             let is_exceeded = self.usual.is_exceeded_by(self.now, waits);
             let suffers = sent > 0 && is_exceeded.unwrap_or(true);
             mark!("replication: catching up slows down for live writes", if suffers);
-            /*T*/ mark!("T suffers", if suffers); mark!("T fine", if sent > 0 && !suffers); mark!("T atleast", if sent > 0 && self.is_at_least_rate); /*t*/
             // Harm shows only once the writes that it has met are done, so the rate rises more slowly where they take long.
-            let rise = rise.powf(INTERVAL.div_duration_f64(INTERVAL.max(2 * wait /*T*/ .mul_f64(shoal_base::knob("LAG", 1.0)) /*t*/)));
+            let rise = rise.powf(INTERVAL.div_duration_f64(INTERVAL.max(2 * wait)));
             rate = if suffers { rate.min(used) * FALL } else { rate * rise };
             self.learn(began, waits, is_exceeded);
-            /*T*/ if sent > 0 { tracing::info!("PACE used {:.1} wait {:?} suffers {suffers} next {:.1} least {:.1} usual {:?} ground {}", used / 1e6, wait.as_millis(), rate / 1e6, least / 1e6, self.usual.median(self.now), self.ground < -1.0); } /*t*/
         }
         let has_writers = self.last_write.is_some_and(|at| self.now - at < IDLE);
         self.is_at_least_rate = has_writers && rate <= least;
@@ -276,6 +274,35 @@ mod tests {
         let pace = &mut Pace::default();
         run(pace, 6, 0, |_| Some(5));
         assert_eq!(run(pace, 7, 0, |_| Some(50)), 1000);
+    }
+
+    /// The line has 20 MB a second to spare, and writes wait behind its queue. Even the least rate slows them a little.
+    #[test]
+    fn its_own_harm_does_not_pass_for_usual() {
+        let (pace, queue_ms) = (&mut Pace::default(), std::cell::Cell::new((0.0_f64, 0.0_f64)));
+        run(pace, 3, 0, |_| None);
+        for _ in 0..3000 {
+            pace.advance(pace.now + Duration::from_millis(1), u64::MAX);
+            pace.interval.note_wait(Duration::from_millis(50), 2);
+        }
+        run(pace, 3, 0, |rate| {
+            let (queue, longest) = queue_ms.get();
+            let queue = (queue + rate as f64 / 20.0 - 1.0).max(0.0);
+            queue_ms.set((queue, longest.max(queue)));
+            Some(70 + queue as u64)
+        });
+        assert!(queue_ms.get().1 < 400.0, "a queue of {} ms", queue_ms.get().1);
+        assert!(pace.bytes_per_second(Hurry::Paced) <= 20 * MB);
+    }
+
+    #[test]
+    fn replicas_that_rejoin_do_not_slow_it_down() {
+        let pace = &mut Pace::default();
+        for (followers, wait_ms) in [(2, 15), (1, 10)].into_iter().flat_map(|it| [it; 3000]) {
+            pace.advance(pace.now + Duration::from_millis(1), u64::MAX);
+            pace.interval.note_wait(Duration::from_millis(wait_ms), followers);
+        }
+        assert!(run(pace, 2, 0, |_| Some(15)) > 500);
     }
 
     #[test]

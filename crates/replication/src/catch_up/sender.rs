@@ -127,7 +127,6 @@ impl Sender {
 
     pub fn begin(&mut self, cx: &mut Context, session: Session, number: u64, from: Offset, hurry: Hurry) {
         mark!("replication: a transfer begins");
-        /*T*/ mark!("T 4 transfer"); /*t*/
         self.forget(session.partition);
         let (stage, unwritten) = (Stage::Offered(cx.now.at), VecDeque::new());
         let log =
@@ -299,7 +298,9 @@ impl Sender {
             self.connections.dial_up_to(wanted, outputs);
         }
         // The first connection is made while the offer is on its way.
-        if self.logs.values().take(1).any(|log| matches!(log.stage, Stage::Offered(_))) && self.round_trip.is_none() /*T*/ && !shoal_base::off("DIAL") /*t*/ {
+        if self.logs.values().take(1).any(|log| matches!(log.stage, Stage::Offered(_)))
+            && self.round_trip.is_none()
+        {
             self.connections.dial_up_to(1, outputs);
         }
         while !self.connections.open.is_empty()
@@ -346,7 +347,6 @@ impl Sender {
             self.slots.remove(at);
         }
 
-        /*T*/ mark!("T 5 range"); /*t*/
         self.window.in_flight += batches.len();
         log.unwritten.push_back((until, batches.len(), cx.now.at));
         cx.broker.pace.charge(log.hurry, batches.len());

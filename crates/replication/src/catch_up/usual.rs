@@ -22,7 +22,6 @@ pub struct Waits([(u32, Duration); 2]);
 
 impl Waits {
     pub fn note(&mut self, wait: Duration, followers: usize) {
-        /*T*/ let followers = if shoal_base::off("KINDS") { 0 } else { followers }; /*t*/
         let (count, sum) = &mut self.0[usize::from(followers > 1)];
         (*count, *sum) = (*count + 1, *sum + wait);
     }
@@ -59,7 +58,6 @@ impl Kind {
         let mut means = Vec::from(self.means.clone());
         means.sort_unstable();
         let (median, high) = (means[means.len() / 2], means[means.len() * 7 / 8]);
-        /*T*/ let high = if shoal_base::off("NOISE") { median } else { high }; /*t*/
         Some((median, high.clamp(median.mul_f64(TOLERATED), median.mul_f64(TOLERATED_IN_NOISE))))
     }
 }
@@ -84,6 +82,8 @@ impl Usual {
     pub fn is_exceeded_by(&self, now: Moment, waits: Waits) -> Option<bool> {
         let kinds = self.0.iter().zip(waits.0).filter(|(_, (count, _))| *count > 0);
         let pairs = kinds.filter_map(|(kind, (count, sum))| Some((sum, kind.known(now)?.1 * count)));
-        pairs.reduce(|one, other| (one.0 + other.0, one.1 + other.1)).map(|(waited, tolerated)| waited > tolerated)
+        pairs
+            .reduce(|one, other| (one.0 + other.0, one.1 + other.1))
+            .map(|(waited, tolerated)| waited > tolerated)
     }
 }

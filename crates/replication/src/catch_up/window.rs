@@ -25,7 +25,6 @@ pub struct Background {
 impl Background {
     fn longest_answer(self, quickest: Duration) -> Duration {
         let queue = if self.loses_ground { LONGEST_QUEUE_IF_LOSING_GROUND } else { LONGEST_QUEUE };
-        /*T*/ if shoal_base::off("WINDOW") { return quickest + queue; } /*t*/
         let usual = self.usual_wait.min(LONGEST_QUEUE_IF_LOSING_GROUND);
         (quickest + queue).max(usual + LONGEST_QUEUE.max(usual / 2))
     }
@@ -52,15 +51,13 @@ impl Window {
     pub fn confirm(&mut self, size: usize, took: Duration, most_growth: usize, background: Background) {
         let quickest = *self.quickest.insert(self.quickest.map_or(took, |it| it.min(took)));
         if took > background.longest_answer(quickest) {
- /*T*/ mark!("T late"); /*t*/
             mark!("replication: a window of catching up shrinks", if self.growth > 0);
             // It may have been the pace that kept the flight small.
-            /*T*/ if !shoal_base::off("BITE") { /*t*/ self.growth = self.growth.min(self.in_flight); /*T*/ } /*t*/
+            self.growth = self.growth.min(self.in_flight);
             self.growth = self.growth.saturating_sub(size.div_ceil(2));
-        } else if self.growth < /*T*/ shoal_base::knob("AHEAD", 2.0) as usize * self.in_flight && true || false && 0 < /*t*/ 2 * self.in_flight {
+        } else if self.growth < 2 * self.in_flight {
             self.growth = (self.growth + size).min(most_growth);
         }
-        /*T*/ tracing::info!("WIN size {} took {} growth {} flight {} most {}", size >> 10, took.as_millis(), self.growth >> 10, self.in_flight >> 10, most_growth >> 20); /*t*/
         self.in_flight -= size;
     }
 }
@@ -86,6 +83,33 @@ mod tests {
             }
         }
         (crossed, took)
+    }
+
+    /// Confirms so many pieces, each after this long, while a flight of up to `most` is kept up.
+    fn answer(window: &mut Window, pieces: usize, took_ms: u64, most: usize, background: Background) {
+        for _ in 0..pieces {
+            window.in_flight = window.size(100).min(most);
+            window.confirm(100, Duration::from_millis(took_ms), usize::MAX, background);
+        }
+    }
+
+    #[test]
+    fn a_late_answer_holds_back_a_flight_that_was_smaller_than_the_window() {
+        let mut window = Window::default();
+        answer(&mut window, 100, 50, 1000, Background::default());
+        answer(&mut window, 4, 200, 1000, Background::default());
+        assert!(window.size(100) <= 1000, "{}", window.size(100));
+    }
+
+    #[test]
+    fn it_grows_on_a_congested_network_although_one_answer_was_quick() {
+        let background = Background { usual_wait: Duration::from_millis(200), loses_ground: false };
+        let mut window = Window::default();
+        answer(&mut window, 1, 10, usize::MAX, background);
+        answer(&mut window, 50, 250, usize::MAX, background);
+        assert!(window.size(100) > 5000);
+        answer(&mut window, 200, 350, usize::MAX, background);
+        assert_eq!(window.size(100), 100);
     }
 
     #[test]

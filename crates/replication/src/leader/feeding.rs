@@ -118,10 +118,8 @@ impl Leader {
             follower.feed = Feed::Ended { session: *session, sent: *sent, told: *told };
         }
         if !more {
-            /*T*/ mark!("T 7 tail"); /*t*/
             self.watch(cx);
         }
-        /*T*/ mark!("T 5 piece"); /*t*/
         Fed::Piece { batches: batches.len(), bytes, hurry, more }
     }
 
@@ -150,7 +148,6 @@ impl Leader {
     pub fn end_transfer(&mut self, cx: &mut Context, to: BrokerId, session: Session) {
         if let Some((follower, peer)) = self.transferring_to(to, session).zip(cx.broker.links.peer(to)) {
             follower.last_transfer = Some(Box::new(LastTransfer { session, ended_at: Some(cx.now.at) }));
-            /*T*/ mark!("T 6 transferred"); /*t*/
             peer.fall_behind(session.partition);
             if let Feed::Streaming { sent, .. } = follower.feed {
                 tell_transactions(cx, to, session, 0..sent);

@@ -132,9 +132,7 @@ impl Leader {
 
         for (follower, &fitness) in self.followers.iter_mut().zip(&fitness) {
             let joining = !follower.is_in_sync() && fitness != Fitness::Unfit;
-            /*T*/ mark!("T 8 joining", if joining && !follower.joining); /*t*/
             if std::mem::replace(&mut follower.joining, joining) && !joining {
-                /*T*/ mark!("T probation"); /*t*/
                 put_on_probation(cx, follower);
             }
         }
@@ -175,7 +173,6 @@ impl Leader {
                 put_on_probation(cx, follower);
             }
         }
-        /*T*/ mark!("T 9 proposed", if admits); mark!("T dropped", if drops); /*t*/
         self.proposer.propose(self.id, members);
     }
 

@@ -59,7 +59,6 @@ impl Leader {
             }
             FromFollower::Shown(shown) => self.handle_shown(cx, from, session, shown),
             FromFollower::Follow(position, shown) => {
-                /*T*/ mark!("T 2 follow"); /*t*/
                 follower.open_at(session, position, log);
                 if position.has_parted_from(log) {
                     self.part_with(cx, from, session, position, None);
@@ -97,7 +96,6 @@ impl Leader {
         session: Session,
         theirs: Position,
     ) {
-        /*T*/ mark!("T 3 session"); /*t*/
         let (id, epoch_start) = (self.id, self.epoch_start);
         self.watch(cx);
         self.note_compared(cx, with);

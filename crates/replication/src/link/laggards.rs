@@ -46,8 +46,9 @@ impl Peer {
     /// Whether the link is new, and still carries what the peer has missed. Writes that needed the peer would wait behind that.
     pub fn is_returning(&self, now: Moment) -> bool {
         self.link.as_ref().is_some_and(|Link { since, backlog, .. }| {
-            let has_rounds = backlog.queues[Hurry::Paced as usize..].iter().any(|it| !it.is_empty()) || !backlog.loading.is_empty();
-            now - *since < RETURN_TAKES && (backlog.has_transfer || has_rounds) /*T*/ && !shoal_base::off("JOIN") /*t*/
+            let has_rounds = backlog.queues[Hurry::Paced as usize..].iter().any(|it| !it.is_empty())
+                || !backlog.loading.is_empty();
+            now - *since < RETURN_TAKES && (backlog.has_transfer || has_rounds)
         })
     }
 

@@ -313,7 +313,6 @@ impl Peer {
     }
 
     pub(super) fn connected(&mut self, greeting: &Greeting, now: Moment) {
-        /*T*/ mark!("T 1 link"); /*t*/
         let (asides, backlog, answer_times, early) = Default::default();
         self.is_out_of_reach = false;
         self.link = Some(Link {

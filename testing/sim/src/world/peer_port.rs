@@ -169,7 +169,6 @@ impl World {
             match step {
                 DialStep::Connect(attempt, (to, lane)) => {
                     port.attempts.insert(attempt, (broker_at(to), lane, now));
-                    self.tally.add("network: connections between brokers", 1);
                     let syn =
                         Shake { dialler: (broker, run), attempt, trip: 1, is_answer: false, acceptor: None };
                     self.send_packet(broker, broker_at(to), Cargo::Shake(syn));

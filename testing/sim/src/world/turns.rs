@@ -147,9 +147,6 @@ impl World {
         process.control_inbox.drain(..).for_each(|input| process.control.handle(now, input));
         process.control.poll(now, &mut outputs);
         let voters = process.control.status().voters.len();
-        if process.control.status().controller == Some(broker) {
-            self.tally.add("control: inputs of a controller", inputs as u64);
-        }
         self.checks.ledger.clocks.note_voters(voters);
         self.check_metadata_of(broker);
         self.check_admissions();
@@ -176,10 +173,7 @@ impl World {
                 ControlOutput::Datagram(to, bytes) => {
                     self.send_packet(broker, broker_at(to), Cargo::Datagram(bytes))
                 }
-                ControlOutput::Message(to, bytes) => {
-                    self.tally.add("control: messages", 1);
-                    self.send_message(broker, broker_at(to), bytes)
-                }
+                ControlOutput::Message(to, bytes) => self.send_message(broker, broker_at(to), bytes),
                 ControlOutput::Knock(to) => self.send_packet(broker, broker_at(to), Cargo::Knock(run)),
                 ControlOutput::Disk(job) => self.submit_job(broker, Work::Metadata(job)),
                 ControlOutput::Tickle { server, clients } => {
@@ -245,10 +239,7 @@ impl World {
                 self.close(Socket::numbered(link.0));
                 self.tell_data(broker, DataInput::LinkDown(link));
             }
-            DataOutput::LinkSend(link, frame) => {
-                self.tally.add("network: frames on links", 1);
-                self.write(Socket::numbered(link.0), frame.to_bytes())
-            }
+            DataOutput::LinkSend(link, frame) => self.write(Socket::numbered(link.0), frame.to_bytes()),
             DataOutput::Hangup(link) => self.close(Socket::numbered(link.0)),
             DataOutput::Disk(decider, job) => self.submit_job(broker, Work::Logs(decider, job)),
             DataOutput::ObjectStore(decider, job) => self.submit_to_store(broker, decider, job),
