@@ -9,7 +9,8 @@ use shoal_base::{Moment, Sender, Threshold, mark, threshold};
 use shoal_metadata::{Image, Request};
 
 /// Fewer cannot make many entries.
-const FEWEST_AWAITED: Threshold<usize> = threshold!("controller: absentees that a registration waits for", 8, 1);
+const FEWEST_AWAITED: Threshold<usize> =
+    threshold!("controller: absentees that a registration waits for", 8, 1);
 const WAIT_FOR_EACH_ABSENTEE: Duration = Duration::from_millis(3);
 const LONGEST_WAIT: Duration = Duration::from_millis(300);
 

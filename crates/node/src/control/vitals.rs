@@ -189,7 +189,8 @@ mod tests {
     #[test]
     fn a_queue_is_reported_less_often_than_a_lost_peer() {
         for (lost, expected) in [(vec![], 5), (vec![BrokerId(1)], 30)] {
-            let (mut vitals, peers) = (Vitals::default(), PeerHealth { are_most_queued: true, lost, ..PeerHealth::default() });
+            let (mut vitals, peers) =
+                (Vitals::default(), PeerHealth { are_most_queued: true, lost, ..PeerHealth::default() });
             let moments = (0..30).map(|tenths| Moment::START + Duration::from_millis(100 * tenths));
             assert_eq!(moments.filter_map(|now| vitals.report(now, None, peers.clone())).count(), expected);
         }

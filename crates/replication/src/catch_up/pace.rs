@@ -17,7 +17,7 @@ use super::window::Background;
 const INTERVAL: Duration = Duration::from_millis(100);
 /// Once nothing has been sent for this long, all that is usual has been learnt since.
 const UNDISTURBED_AFTER: Duration = Duration::from_millis(2500);
-/// If writers still suffer after so long at the least rate, their waits have grown for another reason. Sooner than that, the reason
+/// If writers have suffered for so long, down to the least rate, their waits have grown for another reason. Sooner than that, the reason
 /// may be that their followers feed a returned rack too.
 const HOLDS_BACK_FOR: Duration = Duration::from_secs(3);
 /// With these the rate settles where two intervals in five are too slow.
@@ -72,6 +72,8 @@ pub struct Pace {
     is_at_least_rate: bool,
     /// The end of the last interval in which something was sent at more than that.
     last_above_least: Moment,
+    /// And of the last in which writers did not suffer.
+    last_harmless: Moment,
     /// The bytes lately sent, beyond [`LEAST_OUTRUN`].
     ground: f64,
     paced: Debt,
@@ -183,6 +185,7 @@ impl Pace {
             // Harm shows only once the writes that it has met are done, so the rate rises more slowly where they take long.
             let rise = rise.powf(INTERVAL.div_duration_f64(INTERVAL.max(2 * wait)));
             rate = if suffers { rate.min(used) * FALL } else { rate * rise };
+            self.last_harmless = if suffers { self.last_harmless } else { self.now };
             self.learn(began, waits, is_exceeded);
         }
         let has_writers = self.last_write.is_some_and(|at| self.now - at < IDLE);
@@ -192,11 +195,12 @@ impl Pace {
 
     /// A write that has waited behind old data must not pass for a usual one, or the rate would climb on its own harm.
     fn learn(&mut self, began: Moment, waits: Waits, is_exceeded: Option<bool>) {
-        let (wait, held_back_for) = (waits.mean().unwrap_or_default(), began - self.last_above_least);
+        let wait = waits.mean().unwrap_or_default();
+        let is_held_back = self.is_at_least_rate && began - self.last_above_least >= wait;
         let quiet_for = self.last_sent.map_or(Duration::MAX, |at| began - at);
-        if quiet_for >= wait || is_exceeded.is_none() && held_back_for >= wait {
+        if quiet_for >= wait || is_held_back && is_exceeded.is_none() {
             self.usual.learn(self.now, waits);
-        } else if is_exceeded == Some(true) && held_back_for >= HOLDS_BACK_FOR {
+        } else if is_held_back && self.now - self.last_harmless >= HOLDS_BACK_FOR {
             self.usual = Usual::default();
         }
         if quiet_for > UNDISTURBED_AFTER {
@@ -276,23 +280,20 @@ mod tests {
         assert_eq!(run(pace, 7, 0, |_| Some(50)), 1000);
     }
 
-    /// The line has 20 MB a second to spare, and writes wait behind its queue. Even the least rate slows them a little.
+    /// The line has 30 MB a second to spare, and writes wait behind its queue. Even the least rate slows them a little.
     #[test]
     fn its_own_harm_does_not_pass_for_usual() {
-        let (pace, queue_ms) = (&mut Pace::default(), std::cell::Cell::new((0.0_f64, 0.0_f64)));
-        run(pace, 3, 0, |_| None);
+        let (pace, queue_ms) = (&mut Pace::default(), std::cell::Cell::new(0.0_f64));
         for _ in 0..3000 {
             pace.advance(pace.now + Duration::from_millis(1), u64::MAX);
             pace.interval.note_wait(Duration::from_millis(50), 2);
         }
-        run(pace, 3, 0, |rate| {
-            let (queue, longest) = queue_ms.get();
-            let queue = (queue + rate as f64 / 20.0 - 1.0).max(0.0);
-            queue_ms.set((queue, longest.max(queue)));
-            Some(70 + queue as u64)
-        });
-        assert!(queue_ms.get().1 < 400.0, "a queue of {} ms", queue_ms.get().1);
-        assert!(pace.bytes_per_second(Hurry::Paced) <= 20 * MB);
+        let wait_ms = |rate| {
+            queue_ms.update(|queue| (queue + rate as f64 / 30.0 - 1.0).max(0.0));
+            Some(70 + queue_ms.get() as u64)
+        };
+        let rates = [0, 1, 2].map(|_| run(pace, 1, 0, wait_ms));
+        assert!(rates[1..].iter().all(|&rate| rate < 20), "{rates:?} MB a second");
     }
 
     #[test]

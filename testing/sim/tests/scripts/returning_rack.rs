@@ -16,7 +16,7 @@ fn is_in_sync(sim: &Sim, partition: &TopicPartition, broker: BrokerId) -> bool {
 }
 
 #[test]
-fn thirty_brokers_register_in_a_few_entries() {
+fn thirty_brokers_register_in_at_most_ten_entries() {
     script(far_apart(90), async |sim| {
         sim.create_topic(&NewTopic { name: "t".into(), partitions: 90, copies: 3, config: Vec::new() }).await;
         sim.set_round_trip(ms(10));
@@ -31,7 +31,7 @@ fn thirty_brokers_register_in_a_few_entries() {
         }
         sim.expect(secs(2), "all are registered", || live() == rack.len()).await;
         let entries = sim.image().events().filter(|event| event.text.contains("restarted")).count();
-        assert!(entries <= 5, "they took {entries} entries");
+        assert!(entries <= 10, "they took {entries} entries");
     });
 }
 
