@@ -32,7 +32,7 @@ def user_that_is_deleted_amid_a_drill_stays_at_the_standby(cluster):
     return readers and f"{readers} still logs in with the old password and reads, and `verify` exits with {verified}"
 
 
-@case(fails="no cut comes")
+@case
 def deleted_promoted_topic_stops_an_older_mirror(cluster):
     """The last release's mirror feeds an upgraded standby, where one topic is promoted and deleted. The control's mirror is upgraded too."""
     source, standby = two_sites(cluster, "billing", "orders")
@@ -43,4 +43,8 @@ def deleted_promoted_topic_stops_an_older_mirror(cluster):
     do(standby, f"mirror promote --from {addresses(source)} --topics billing")
     assert await_cut(standby), "the mirror does not go on"
     do(standby, "topic delete billing --yes"), time.sleep(3)
-    return not await_cut(standby) and f"no cut comes, after {last_warning(standby)}"
+    if not await_cut(standby):
+        return f"no cut comes, after {last_warning(standby)}"
+    return (
+        back := standby.cli("consume billing", seconds=10).stdout.split()
+    ) and f"{len(back)} deleted records are back"

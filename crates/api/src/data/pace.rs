@@ -4,7 +4,7 @@
 //! sends again as soon as it is answered would only be slowed. So the wait is a small share of the time
 //! between one producer's requests: if waiting is what spaces them out, the wait shrinks away.
 //!
-//! Even then writes wait only as long as a [`Shortage`] calls for.
+//! Even then writes wait only as long as a [`Shortage`] calls for, or the driver wishes.
 
 use std::time::Duration;
 
@@ -36,6 +36,8 @@ pub(crate) struct Pace {
     turns: u32,
     producers: FxHashSet<ConnectionId>,
     wait: Duration,
+    /// The most that the driver may ask for.
+    offered: Duration,
     between_trickles: Duration,
     hands_syncs_over: bool,
     shortage: Shortage,
@@ -72,6 +74,7 @@ impl Pace {
         let worthwhile =
             wait_for(self.requests, producers, partners, elapsed, limit.max(settings.longest_gathering));
         self.wait = worthwhile.min(limit);
+        self.offered = worthwhile.min(settings.longest_gathering);
         // One producer's writes seldom overlap, so a hand-over would only delay them.
         self.hands_syncs_over = self.shortage.has_cpu_to_spare && producers > 1;
         self.between_trickles = match worthwhile {
@@ -87,8 +90,8 @@ impl Pace {
         if self.is_current(now) { self.between_trickles } else { Duration::ZERO }
     }
 
-    pub fn wait(&self, now: Moment) -> Duration {
-        if self.is_current(now) { self.wait } else { Duration::ZERO }
+    pub fn wait(&self, now: Moment, wished: Duration) -> Duration {
+        if self.is_current(now) { self.wait.max(wished.min(self.offered)) } else { Duration::ZERO }
     }
 
     pub fn hands_syncs_over(&self, now: Moment) -> bool {
