@@ -218,8 +218,8 @@ impl Leader {
             ReplicaState::Behind => {
                 let serving = cx.may(follower.broker, Task::StayInSync);
                 let now = cx.now.at;
-                let welcome =
-                    needed || cx.broker.links.peer(follower.broker).is_some_and(|p| !p.is_on_probation(now));
+                let is_ready = |peer: &mut Peer| !peer.is_on_probation(now) && !peer.is_returning(now);
+                let welcome = needed || cx.broker.links.peer(follower.broker).is_some_and(is_ready);
                 let close =
                     at_the_tail && lag < PROMPT + usual && follower.durability.records.synced.is_some();
                 // A demoted broker may be slow only at work that no write waits for.
