@@ -108,6 +108,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [slow-brokers](slow-brokers.md): the first design, which judged a broker only against its peers.
 - [one-health-policy](one-health-policy.md): one report of health, read by one policy in the controller.
 - [failover-waits](failover-waits.md): one table for the waits of a failover, and 2.4 s for a dark machine.
+- [dark-racks-under-congestion](dark-racks-under-congestion.md): a silent rack of many machines is allowed only a share of one machine's spikes.
 - [slow-networks](slow-networks.md): dials that give up no attempt, one round trip that stretches every wait, and who gets a core first.
 - [quick-failover](quick-failover.md): the parts of a failover, two bytes for a partition, dense brokers, and the full size on 250 machines.
 - [failover-by-phase](failover-by-phase.md): connections that a fence lacked, a slow yardstick, the pauses of a dense broker, and the back-off of a Java producer.
@@ -176,6 +177,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [blank-disks](blank-disks.md): an empty disk is no evidence, and the last copy is set aside instead of cut.
 - [needless-stops](needless-stops.md): restarting while a voter is dead, and going on below a topic's minimum.
 - [placement](placement.md): a copy in each rack, and few peers for each broker.
+- [cells](cells.md): what producers wait for after a fence, and followers that they are already connected to.
 - [room](room.md): moves that fit, and what stays readable on disks that filled by being used.
 - [self-repair](self-repair.md): rebuilding and balancing without a stored plan.
 - [balancing](balancing.md): moving load only when a broker is pressed, and then leaving it be.

@@ -10,6 +10,8 @@ rack and each replication factor.
 **Chosen.** Leaders are dealt round. Each follower is the best by: an unused rack, a serving broker, no new pair of brokers
 that both have 20 peers already, least load. All of it is counted from the image, so there is nothing to keep.
 
+Large clusters have since been divided into [cells](cells.md).
+
 ## What "least load" should mean
 
 300 brokers in three racks, 40 topics of 1,000 partitions. "Inherits" is the most of a dead broker's 133 leaderships that
