@@ -33,26 +33,6 @@ impl Cells {
         self.0[a] != self.0[b]
     }
 
-    /// So many times one host of each rack of a cell, with the fewest leaders.
-    pub fn emptiest_rows(&self, layout: &Layout, count: usize) -> Vec<HostIndex> {
-        let column = |seat: HostIndex| (self.0[seat], layout.hosts[seat].rack);
-        let mut seats = Vec::from_iter(0..layout.hosts.len());
-        seats.sort_by_cached_key(|&seat| {
-            let host = &layout.hosts[seat];
-            let lot = FxBuildHasher.hash_one(FxBuildHasher.hash_one((host.id, host.firsts)));
-            (column(seat), host.firsts + host.copies / 3, lot)
-        });
-        let mut rows = std::collections::BTreeMap::<_, Vec<_>>::new();
-        for column in seats.chunk_by(|&a, &b| column(a) == column(b)) {
-            (0..)
-                .zip(column)
-                .for_each(|(row, &seat)| rows.entry((row, self.0[seat])).or_default().push(seat));
-        }
-        let mut rows = Vec::from_iter(rows.into_values());
-        rows.sort_by_cached_key(|row| row.iter().map(|&seat| layout.hosts[seat].firsts).sum::<u32>());
-        rows.into_iter().take(count).flatten().collect()
-    }
-
     /// Each host's place in a round of dealing: one of each rack of a cell, and then the next cell. So even a small topic's
     /// leaders are in all racks, and a large one's in all cells.
     pub fn dealing_order(&self, layout: &Layout) -> Vec<(u32, u32)> {

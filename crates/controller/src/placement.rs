@@ -54,25 +54,7 @@ pub fn place(layout: &mut Layout, growing: Option<&Topic>, count: u32, copies: u
     let whole = count as usize + growing.map_or(0, |topic| topic.partitions.len());
     let cells = Cells::of(layout);
     let prefers_leaders = cells.are_several() && can_bear_a_gap(layout, copies as u32);
-    // Several leaders of a topic on each of fewer brokers give its clients fewer and busier connections.
-    let rows = |each: u32| (count / each) as usize / layout.racks;
-    let fits = |&each: &u32| {
-        let is_small = (1..layout.hosts.len() / layout.racks / 2).contains(&rows(each));
-        prefers_leaders && growing.is_none() && is_small && can_bear_a_gap(layout, (each + 1) * copies as u32)
-    };
-    let mut leaders = match (2..=3).rev().find(fits) {
-        Some(each) if layout.hosts.iter().all(|it| it.fitness.may(Task::TakeOnWork) && !it.draining) => {
-            let mut dealt = cells.emptiest_rows(layout, rows(each));
-            dealt.sort_by_key(|&seat| layout.hosts[seat].firsts);
-            let leaders = Vec::from_iter(dealt.iter().copied().cycle().take(count as usize));
-            for &leader in &leaders {
-                shares[leader].copies += 1;
-                shares[leader].firsts += 1;
-            }
-            leaders
-        }
-        _ => deal_leaders(layout, &cells, &mut shares, count, layout.leads_in_every_rack(whole)),
-    };
+    let mut leaders = deal_leaders(layout, &cells, &mut shares, count, layout.leads_in_every_rack(whole));
     if growing.is_none() {
         begin_elsewhere(layout, &cells, &mut leaders);
     }
