@@ -29,12 +29,18 @@ pub enum ToTunnel {
         pass: u64,
         number: u64,
         request: TunnelRequest,
+        at: i64,
     },
     /// The fetch of this number is to wait for no more records.
     Hurry(u64),
     /// Answers [`FromTunnel::Probe`].
     Present,
     Close,
+    /// Answers [`FromTunnel::Late`]: the tunnel was still open at this time.
+    Wanted {
+        number: u64,
+        at: i64,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -55,6 +61,10 @@ pub enum FromTunnel {
     },
     /// The leader would have closed the client's own connection.
     HungUp,
+    /// The write of this number was long on its way. Is it still wanted?
+    Late(u64),
+    /// A write waits for a follower that makes progress, or has done so until now.
+    Held,
 }
 
 /// What the gateway knows of its client.

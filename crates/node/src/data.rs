@@ -409,10 +409,11 @@ impl DataPlane {
     }
 
     /// Also for the scheduler, after each poll.
-    pub fn tell_balances(&self, now: Moment, followers: &mut Followers) {
+    pub fn tell_balances(&mut self, now: Moment, followers: &mut Followers) {
         let (index, are_away) = (self.replicas.image().index, self.replicas.are_away());
-        followers
-            .update(now, index, are_away, |all| self.replicas.switchboard().deliveries().balances(now, all));
+        let read = |all: &mut _| self.replicas.switchboard().deliveries().balances(now, all);
+        followers.update(now, index, are_away, read);
+        self.api.update_balances(read);
     }
 
     /// See [`api::Request::followers`].

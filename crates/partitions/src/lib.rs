@@ -44,8 +44,8 @@ pub use messages::{
 pub use reads::{Extent, FetchPosition, Leadership, Serving};
 pub use rejection::{EVICTED_MESSAGE, GAP_MESSAGE, Rejection, code_of};
 pub use shoal_replication::{
-    Arrival, Claim, Isolation, Notice, Offsets, Owner, Pick, Read, Reader, Refusal, SequenceHint, Waiter,
-    Written,
+    Arrival, Balance, Claim, Isolation, Notice, Offsets, Owner, Pick, Read, Reader, Refusal, SequenceHint,
+    Waiter, Written,
 };
 pub use shoal_storage::Span;
 pub use transactions::coordinator_of;

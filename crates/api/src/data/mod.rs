@@ -31,7 +31,7 @@ pub(crate) use produce::{Produce, Produces};
 pub(crate) use producer_nudges::ProducerNudges;
 pub(crate) use recompression::Recompressing;
 pub use recompression::Recompression;
-pub(crate) use rewinds::Rewinds;
+pub(crate) use rewinds::{Rewinds, Told};
 use shoal_partitions::Isolation;
 pub use shortage::ThreadTimes;
 pub(crate) use split_sends::{SplitSender, SplitSends};

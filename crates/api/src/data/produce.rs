@@ -83,6 +83,8 @@ struct Entry {
     has_outgrown: bool,
     /// [`SequenceHint::SequenceReset`], if it may be a part of a split send.
     guessed: SequenceHint,
+    /// [That of its batch](Validated::first_record), in the same case.
+    first_record: u32,
 }
 
 enum Stage {
@@ -156,6 +158,7 @@ impl Produce {
                     bytes: records.len() as u32,
                     has_outgrown: false,
                     guessed: SequenceHint::None,
+                    first_record: 0,
                 });
             }
             body.skip_tags()?;
@@ -180,7 +183,7 @@ impl Produce {
         self.may_be_split = shown.is_some() && replicas.image().version < crate::gateway::SINCE;
         let mut ids = found().filter_map(|(topic, index)| topics::partition_of(topic, index).ok());
         if self.may_be_split && ids.any(|id| replicas.leading(id).is_err()) {
-            self.refuse_as_misdirected();
+            self.refuse_all(ErrorCode::NotLeaderOrFollower);
         }
         // Otherwise its retry would deal the records out anew, after some were stored.
         let is_dealt_alike = self.entries.len() == 1 || self.batches().all(|(.., it)| it.all_keyed);
@@ -189,10 +192,18 @@ impl Produce {
         let while_awaited = bears_a_retry.then_some(SequenceHint::MayOvertake { is_wide: shown.is_some() });
         let rewinds = api.connections.profile(connection).may_rewind_sequences();
         let notes = api.connections.notes(connection).filter(|_| rewinds);
+        let mut overtakes = false;
         for entry in &mut self.entries {
             let id = entry.topic.find(replicas.image()).and_then(|it| topics::partition_of(it, entry.index));
             let hint = || notes.as_ref()?.rewinds.hint(now, id.ok()?, entry.sequence?, while_awaited);
             entry.guessed = hint().or(shown).unwrap_or(SequenceHint::None);
+            entry.first_record = entry.checked().map_or(0, |it| it.first_record);
+            if let (Some(notes), Ok(id), Some(batch)) = (&notes, id, entry.sequence) {
+                overtakes |= notes.rewinds.overtakes(now, id, batch, entry.first_record);
+            }
+        }
+        if overtakes && bears_a_retry {
+            self.refuse_all(ErrorCode::NotEnoughReplicas);
         }
     }
 
@@ -209,9 +220,9 @@ impl Produce {
         }
     }
 
-    fn refuse_as_misdirected(&mut self) {
+    fn refuse_all(&mut self, error: ErrorCode) {
         for entry in &mut self.entries {
-            entry.stage = Stage::Failed(ErrorCode::NotLeaderOrFollower.into());
+            entry.stage = Stage::Failed(error.into());
         }
     }
 
@@ -344,7 +355,7 @@ impl Handler for Produce {
     }
 
     fn turn_away(mut self: Box<Self>, api: &mut Api, Call { now, replicas, to }: Call<'_>) {
-        self.refuse_as_misdirected();
+        self.refuse_all(ErrorCode::NotLeaderOrFollower);
         self.entries.iter().for_each(|it| {
             it.note_turned_away(replicas.image(), api.connections.gaps(to.connection), &mut api.produces.gaps)
         });
@@ -737,8 +748,15 @@ impl Produce {
         if self.has_unsafe_signature
             && let Some(notes) = connections.notes(to.connection)
         {
-            let batches = self.entries.iter().filter_map(|it| Some((it.id?, it.sequence?, it.error())));
-            notes.rewinds.note(now.at, errors().any(|it| !it.is_retriable()), batches);
+            let batches = self.entries.iter().filter_map(|it| {
+                Some(super::Told {
+                    id: it.id?,
+                    batch: it.sequence?,
+                    first_record: it.first_record,
+                    error: it.error(),
+                })
+            });
+            notes.rewinds.note(now.at, errors(), batches);
         }
         if refused > 0 && self.transactional_id.is_some() {
             self.note_owed(now, &to, connections, replicas);

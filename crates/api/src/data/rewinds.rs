@@ -3,6 +3,9 @@
 //! It takes back the sequences of a request that has failed, even if its batches were stored, and gives them to whichever send is next.
 //! If that is another one, and is stored, the first comes again under a new sequence, and no broker can know it. So the other is
 //! refused for a while, with an error that it retries. If the first was given up, nothing is waited for.
+//!
+//! A request that is refused in one partition and stored in another makes one more such send. So where a stored batch is known to
+//! await its retry, the whole of any other request is refused before a leader sees it.
 
 use std::time::Duration;
 
@@ -25,6 +28,18 @@ struct Rewind {
     waits_until: Moment,
     /// It was stored, and its request failed for good.
     is_abandoned: bool,
+    /// Its last sequence and [first record](Told::first_record), if it was stored, and its request will be repeated.
+    stored: Option<(i32, u32)>,
+}
+
+/// One batch of a request, with its answer.
+#[derive(Clone, Copy)]
+pub(crate) struct Told {
+    pub id: PartitionId,
+    pub batch: Sequence,
+    /// A checksum.
+    pub first_record: u32,
+    pub error: Option<ErrorCode>,
 }
 
 impl Rewinds {
@@ -47,29 +62,40 @@ impl Rewinds {
         }
     }
 
-    /// Takes the answer to one request: each batch with its error.
+    /// Whether the batch would take the sequence of another, which is stored and will come again.
+    pub fn overtakes(&self, now: Moment, id: PartitionId, batch: Sequence, first_record: u32) -> bool {
+        let awaited = self.of(id, batch).filter(|it| now < it.waits_until).and_then(|it| it.stored);
+        awaited.is_some_and(|it| it != (batch.last, first_record))
+    }
+
+    /// Takes the answer to one request, whose `errors` include those of batches that no leader has seen.
     pub fn note(
         &mut self,
         now: Moment,
-        has_failed_for_good: bool,
-        batches: impl Iterator<Item = (PartitionId, Sequence, Option<ErrorCode>)>,
+        errors: impl Iterator<Item = ErrorCode>,
+        batches: impl Iterator<Item = Told>,
     ) {
-        for (id, batch, error) in batches {
-            if error.is_none() && !has_failed_for_good {
+        let (has_failed, has_failed_for_good) =
+            errors.fold((false, false), |(_, for_good), it| (true, for_good || !it.is_retriable()));
+        for Told { id, batch, first_record, error } in batches {
+            if !has_failed {
                 self.0.remove(&id);
             } else if self.0.len() < MOST_NOTED || self.0.contains_key(&id) {
                 let earlier = self.of(id, batch);
-                let waits_until = match has_failed_for_good {
-                    true => now,
-                    false => earlier.map_or(now + AWAITS_A_RETRY_FOR, |it| it.waits_until),
+                let waits_until = match (has_failed_for_good, error.and(earlier)) {
+                    (true, _) => now,
+                    (false, earlier) => earlier.map_or(now + AWAITS_A_RETRY_FOR, |it| it.waits_until),
                 };
                 // After an error that leaves it open, the last batch may be one whose retry will come.
-                let is_abandoned = error
-                    .is_none_or(|error| !error.is_retriable() && earlier.is_some_and(|it| it.is_abandoned));
-                self.0.insert(
-                    id,
-                    Rewind { producer: batch.producer, first: batch.first, waits_until, is_abandoned },
-                );
+                let (is_abandoned, stored) = match error {
+                    None => (has_failed_for_good, Some((batch.last, first_record))),
+                    Some(error) => (
+                        !error.is_retriable() && earlier.is_some_and(|it| it.is_abandoned),
+                        earlier.and_then(|it| it.stored),
+                    ),
+                };
+                let Sequence { producer, first, .. } = batch;
+                self.0.insert(id, Rewind { producer, first, waits_until, is_abandoned, stored });
             }
         }
     }

@@ -15,6 +15,7 @@ use shoal_base::{
 use shoal_kafka_codec::ErrorCode;
 use shoal_partitions::{ConnectionId, ReplicaHandle};
 
+use super::admission::BETWEEN_NOTICES;
 use super::job::{Job, Kind, State};
 use super::tunnels::IDLE_TIMEOUT;
 use super::{FarEnd, Gateway, Post};
@@ -49,6 +50,8 @@ struct Books {
     owners: FxHashMap<u64, ConnectionId>,
     /// Of [`WINDOW`].
     unanswered_bytes: FxHashMap<BrokerId, usize>,
+    /// When each leader last said that it holds a write back.
+    progressed: FxHashMap<BrokerId, Moment>,
     /// Those that wait for room in a window, longest first.
     crowded: VecDeque<ConnectionId>,
     has_new_room: bool,
@@ -61,6 +64,8 @@ struct Caller {
     /// A part has come back, so nothing is sent before the next review.
     is_resting: bool,
     is_crowded: bool,
+    /// Since the last review it has found a window full of writes that their leader holds back.
+    is_behind_held: bool,
     is_gone: bool,
     /// Since when each of its fetches has lacked some leader.
     lacks_leaders_since: Option<Moment>,
@@ -209,8 +214,15 @@ impl Caller {
                 places
                     .iter()
                     .for_each(|&it| job.parts[it].state = State::Sent { tunnel: tunnel.end.tunnel, number });
-                tunnel
-                    .say(ToTunnel::Ask { pass: tunnel.pass.expect("it is open"), number, request }, cx.post);
+                tunnel.say(
+                    ToTunnel::Ask {
+                        pass: tunnel.pass.expect("it is open"),
+                        number,
+                        request,
+                        at: cx.now.micros(),
+                    },
+                    cx.post,
+                );
             }
         }
     }
@@ -227,6 +239,8 @@ impl Caller {
             if !std::mem::replace(&mut self.is_crowded, true) {
                 cx.books.crowded.push_back(cx.connection);
             }
+            self.is_behind_held |=
+                cx.books.progressed.get(&leader).is_some_and(|&at| cx.now - at < 2 * BETWEEN_NOTICES);
             return None;
         }
         tunnel.pass.map(|_| tunnel.end)
@@ -277,7 +291,15 @@ impl Caller {
                     failed,
                 };
                 tunnel.next_number += 1;
-                tunnel.say(ToTunnel::Ask { pass, number, request: TunnelRequest::Write(notice) }, cx.post);
+                tunnel.say(
+                    ToTunnel::Ask {
+                        pass,
+                        number,
+                        request: TunnelRequest::Write(notice),
+                        at: cx.now.micros(),
+                    },
+                    cx.post,
+                );
             }
         }
         Some(job)
@@ -286,9 +308,10 @@ impl Caller {
 
 impl Callers {
     pub fn new(seed: u64) -> Self {
-        let (owners, unanswered_bytes, crowded, has_new_room) = Default::default();
+        let (owners, unanswered_bytes, progressed, crowded, has_new_room) = Default::default();
         // An answer to an earlier run must not pass for one to this.
-        let books = Books { next_tunnel: seed >> 1, owners, unanswered_bytes, crowded, has_new_room };
+        let books =
+            Books { next_tunnel: seed >> 1, owners, unanswered_bytes, progressed, crowded, has_new_room };
         Self { all: FxHashMap::default(), busy: BTreeSet::new(), books, review_at: None }
     }
 
@@ -362,9 +385,18 @@ impl Api {
         let (callers, connection) = (&mut self.gateway.callers, job.to.connection);
         if let Entry::Vacant(vacancy) = callers.all.entry(connection) {
             let Some(client) = self.connections.as_client_of_tunnels(connection) else { return };
-            let (jobs, tunnels, is_resting, is_crowded, is_gone, lacks_leaders_since) = Default::default();
-            let caller =
-                Caller { client, jobs, tunnels, is_resting, is_crowded, is_gone, lacks_leaders_since };
+            let (jobs, tunnels, is_resting, is_crowded, is_behind_held, is_gone, lacks_leaders_since) =
+                Default::default();
+            let caller = Caller {
+                client,
+                jobs,
+                tunnels,
+                is_resting,
+                is_crowded,
+                is_behind_held,
+                is_gone,
+                lacks_leaders_since,
+            };
             vacancy.insert(caller);
         }
         callers.busy.insert(connection);
@@ -399,6 +431,13 @@ impl Api {
                         caller.is_resting |= job.take(cx.now, sent, &frame);
                     }
                 }
+                FromTunnel::Late(number) => {
+                    tunnel.say(ToTunnel::Wanted { number, at: cx.now.micros() }, cx.post)
+                }
+                FromTunnel::Held => {
+                    cx.books.progressed.insert(from.broker, cx.now);
+                    caller.jobs.iter_mut().for_each(|job| job.wait_on(cx.now));
+                }
                 FromTunnel::Probe => {
                     tunnel.awaits_presence = true;
                     connections.probe_anew(connection, cx.now);
@@ -422,6 +461,9 @@ impl Api {
         if self.gateway.callers.review_at.take_if(|at| *at <= now.at).is_some() {
             for connection in self.gateway.callers.busy.clone() {
                 self.advance(now, connection, true, replicas, |caller, cx, _| {
+                    if std::mem::take(&mut caller.is_behind_held) {
+                        caller.jobs.iter_mut().for_each(|job| job.wait_on(cx.now));
+                    }
                     caller.check_tunnels(cx);
                     caller.is_resting = false;
                 });

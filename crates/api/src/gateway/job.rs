@@ -24,7 +24,7 @@ use shoal_kafka_codec::{Decodable, Encodable, ErrorCode, Request};
 use shoal_metadata::{Image, Operation};
 
 use crate::connections::{Connections, PRODUCE_OF_KAFKAJS, Responder};
-use crate::data::{CLOSING_EPOCH, ProduceQuota};
+use crate::data::{CLOSING_EPOCH, ProduceQuota, Told};
 
 /// For so long a part may wait for a leader, or be tried again. That outlasts most failovers.
 const PATIENCE: Duration = Duration::from_secs(3);
@@ -48,6 +48,8 @@ pub(crate) struct Job {
     pub(super) patient_until: Moment,
     /// After this no answer is awaited.
     pub(super) due: Moment,
+    /// Neither of those is put off beyond this, which is a write's own time-out.
+    expires: Moment,
     /// See [`RETRIES_FOR`]. `None` once its client has gone on to another.
     retries_until: Option<Moment>,
     throttled_until: Moment,
@@ -186,6 +188,7 @@ impl Job {
             parts,
             patient_until,
             due,
+            expires: now,
             retries_until: Some(now + RETRIES_FOR),
             throttled_until: now,
         }
@@ -210,6 +213,7 @@ impl Job {
         Self {
             patient_until,
             due: now + WRITE_ANSWER_TIMEOUT,
+            expires: now + timeout.unwrap_or(LONGEST_POLL),
             throttled_until,
             ..Self::new(now, to, kind, parts)
         }
@@ -256,6 +260,12 @@ impl Job {
     /// Whether it is to be carried out even if its client has gone.
     pub(super) fn outlives_its_client(&self) -> bool {
         matches!(self.kind, Kind::Write { timeout: None, .. })
+    }
+
+    /// A write is held back behind others that make progress. To fail it would only bring it again.
+    pub(super) fn wait_on(&mut self, now: Moment) {
+        self.patient_until = self.patient_until.max((now + PATIENCE).min(self.expires));
+        self.due = self.due.max((now + WRITE_ANSWER_TIMEOUT).min(self.expires));
     }
 
     pub(super) fn give_up_retries(&mut self) {
@@ -432,10 +442,12 @@ impl Job {
         let is_all_refused = refused == self.parts.len();
         if let Some(notes) = connections.notes(self.to.connection) {
             let batches = self.parts.iter().filter_map(|part| match part.asked {
-                Some((id, Asked::Write(_, sequence))) => Some((id, sequence?, part.error())),
+                Some((id, Asked::Write(TunnelBatch { first_record, .. }, sequence))) => {
+                    Some(Told { id, batch: sequence?, first_record, error: part.error() })
+                }
                 _ => None,
             });
-            notes.rewinds.note(now, self.errors().any(|it| !it.is_retriable()), batches);
+            notes.rewinds.note(now, self.errors(), batches);
         }
         macro_rules! topics {
             ($variant:ident, $topic:ident::$named:ident::$with:ident, $refusal:expr) => {

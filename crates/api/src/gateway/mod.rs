@@ -7,12 +7,15 @@
 //! - `job`: one request of a client, cut into a part for each partition, and the response that the parts' answers make.
 //! - `callers`: the gateway's side. It has a *tunnel* from each client's connection to each leader that this needs.
 //! - `tunnels`: the leader's side. There a tunnel is a connection like any other, with its client's rights, so the same handlers judge it.
+//!   A write first passes `lateness` and `admission`.
 //!
 //! `journal/gateway.md` has the reasons.
 
+mod admission;
 mod callers;
 mod choice;
 mod job;
+mod lateness;
 mod tunnels;
 
 use std::collections::VecDeque;

@@ -13,10 +13,12 @@ use shoal_base::{
     TunnelRequest, earliest, mark, threshold,
 };
 use shoal_metadata::BrokerState;
-use shoal_partitions::{ConnectionId, Message, ReplicaHandle};
+use shoal_partitions::{Balance, ConnectionId, Message, ReplicaHandle};
 
 use super::FarEnd;
+use super::admission::Admission;
 use super::callers::OPEN_TIMEOUT;
+use super::lateness::Lateness;
 use crate::client_presence::Point;
 use crate::connections::ANONYMOUS;
 use crate::{Api, Origin, Output, Request};
@@ -42,6 +44,7 @@ pub(super) struct Tunnels {
     /// Those whose next request is held back, each with the time at which to ask again.
     delayed: BTreeSet<(Moment, ConnectionId)>,
     sweep_at: Option<Moment>,
+    admission: Admission,
 }
 
 struct Tunnel {
@@ -51,8 +54,11 @@ struct Tunnel {
     heard: Moment,
     /// Messages may overtake each other.
     waiting: BTreeMap<u64, TunnelRequest>,
-    /// The next to begin, if it is held back.
-    delayed: Option<Request>,
+    /// The next to begin, with its bytes, if it is held back.
+    delayed: Option<(Request, usize)>,
+    /// That one is in a queue of [`Admission`].
+    is_held: bool,
+    lateness: Lateness,
     begun: u64,
     /// The bytes of each request that has begun and has no answer, and whether it pipelines.
     running: VecDeque<(usize, bool)>,
@@ -71,7 +77,7 @@ fn bytes_of(request: &TunnelRequest) -> usize {
 
 impl Tunnels {
     pub fn new(seed: u64) -> Self {
-        let (all, named, bytes, outputs, delayed, sweep_at) = Default::default();
+        let (all, named, bytes, outputs, delayed, sweep_at, admission) = Default::default();
         Self {
             all,
             named,
@@ -82,15 +88,24 @@ impl Tunnels {
             outputs,
             delayed,
             sweep_at,
+            admission,
         }
     }
 
     pub fn deadline(&self) -> Option<Moment> {
-        earliest([self.delayed.first().map(|it| it.0), self.sweep_at])
+        earliest([self.delayed.first().map(|it| it.0), self.sweep_at, self.admission.deadline()])
     }
 }
 
 impl Api {
+    /// To be called in each turn. `read` replaces the followers' balances.
+    pub fn update_balances(&mut self, read: impl FnOnce(&mut Vec<(BrokerId, Balance)>)) {
+        let Tunnels { all, admission, .. } = &mut self.gateway.tunnels;
+        if !all.is_empty() || admission.deadline().is_some() {
+            read(&mut admission.balances);
+        }
+    }
+
     fn tell_gateway(&mut self, end: FarEnd, said: FromTunnel) {
         self.gateway.post.push_back((end, TunnelMessage::ToGateway(said)));
     }
@@ -116,18 +131,22 @@ impl Api {
             return match said {
                 ToTunnel::Open { client, at } => self.open_tunnel(now, from, client, at),
                 ToTunnel::Ask { .. } => self.tell_gateway(from, FromTunnel::Closed { begun: None }),
-                ToTunnel::Hurry(_) | ToTunnel::Present | ToTunnel::Close => {}
+                ToTunnel::Hurry(_) | ToTunnel::Present | ToTunnel::Close | ToTunnel::Wanted { .. } => {}
             };
         };
         tunnel.heard = now.at;
         match said {
-            ToTunnel::Ask { pass, number, request } if pass == tunnel.pass && number >= tunnel.begun => {
+            ToTunnel::Ask { pass, number, request, at } if pass == tunnel.pass && number >= tunnel.begun => {
                 let bytes = bytes_of(&request);
                 tunnel.is_ending |= bytes > 0 && tunnels.bytes >= MOST_BYTES.get();
                 if !tunnel.is_ending && tunnel.waiting.insert(number, request).is_none() {
                     (tunnel.bytes, tunnels.bytes) = (tunnel.bytes + bytes, tunnels.bytes + bytes);
+                    if bytes > 0 && tunnel.lateness.handle_write(now.at, number, at) {
+                        self.tell_gateway(from, FromTunnel::Late(number));
+                    }
                 }
             }
+            ToTunnel::Wanted { number, at } => tunnel.lateness.handle_wanted(now.at, number, at),
             ToTunnel::Open { .. } | ToTunnel::Ask { .. } => {}
             ToTunnel::Hurry(number) => tunnel.hurried = tunnel.hurried.max(Some(number)),
             ToTunnel::Present => self.connections.handle_acknowledged(id),
@@ -160,6 +179,8 @@ impl Api {
             heard,
             waiting,
             delayed,
+            is_held: false,
+            lateness: Lateness::new(now.at, sent_at),
             begun,
             running,
             bytes,
@@ -188,14 +209,32 @@ impl Api {
 
     /// Begins the requests whose turn has come.
     fn run_tunnel(&mut self, now: Now, id: ConnectionId, replicas: &mut ReplicaHandle) {
-        while let Some((request, bytes)) = self.next_in_tunnel(now, id, replicas) {
+        self.run_tunnel_after(false, now, id, replicas);
+    }
+
+    /// `has_waited` says that [`Admission`] has called its next write.
+    fn run_tunnel_after(
+        &mut self,
+        mut has_waited: bool,
+        now: Now,
+        id: ConnectionId,
+        replicas: &mut ReplicaHandle,
+    ) {
+        while let Some((mut request, bytes)) = self.next_in_tunnel(now, id, replicas) {
             let delay = self.delay(now.at, id, &request, replicas);
             let tunnels = &mut self.gateway.tunnels;
             let tunnel = tunnels.all.get_mut(&id).expect("it has a request");
             if !delay.is_zero() {
-                tunnel.delayed = Some(request);
+                tunnel.delayed = Some((request, bytes));
                 tunnels.delayed.insert((now.at + delay, id));
                 return;
+            }
+            let mut needs = Vec::new();
+            request.followers(replicas.image(), self.me, &mut needs);
+            if tunnels.admission.holds(id, &needs, tunnel.running.is_empty(), std::mem::take(&mut has_waited))
+            {
+                (tunnel.delayed, tunnel.is_held) = (Some((request, bytes)), true);
+                break;
             }
             tunnel.begun += 1;
             tunnel.running.push_back((bytes, request.pipelines()));
@@ -216,9 +255,14 @@ impl Api {
         id: ConnectionId,
         replicas: &mut ReplicaHandle,
     ) -> Option<(Request, usize)> {
-        let tunnel = self.gateway.tunnels.all.get_mut(&id).filter(|it| !it.is_ending)?;
-        if let Some(request) = tunnel.delayed.take() {
-            return Some((request, 0));
+        let tunnel = self.gateway.tunnels.all.get_mut(&id).filter(|it| !it.is_ending && !it.is_held)?;
+        if let Some((mut request, bytes)) = tunnel.delayed.take() {
+            // What it was to append to may have moved meanwhile.
+            tunnel.is_ending = !request.is_led_by(replicas);
+            return Some((request, bytes)).filter(|_| !tunnel.is_ending);
+        }
+        if tunnel.lateness.holds(tunnel.begun) {
+            return None;
         }
         let pipelines = matches!(tunnel.waiting.get(&tunnel.begun)?, TunnelRequest::Write(_));
         if tunnel.running.back().is_some_and(|last| !(pipelines && last.1)) {
@@ -254,6 +298,17 @@ impl Api {
         while let Some(&(_, id)) = self.gateway.tunnels.delayed.first().filter(|it| it.0 <= now.at) {
             self.gateway.tunnels.delayed.pop_first();
             self.run_tunnel(now, id, replicas);
+        }
+        while let Some(id) = self.gateway.tunnels.admission.next(now.at) {
+            if let Some(tunnel) = self.gateway.tunnels.all.get_mut(&id) {
+                tunnel.is_held = false;
+                self.gateway.post.push_back((tunnel.end, TunnelMessage::ToGateway(FromTunnel::Held)));
+                self.run_tunnel_after(true, now, id, replicas);
+            }
+        }
+        for id in self.gateway.tunnels.admission.due_for_notice(now.at) {
+            let end = self.gateway.tunnels.all.get(&id).map(|it| it.end);
+            end.into_iter().for_each(|end| self.tell_gateway(end, FromTunnel::Held));
         }
         let tunnels = &mut self.gateway.tunnels;
         if !tunnels.all.is_empty() {

@@ -177,6 +177,69 @@ fn a_write_that_wants_no_answer_is_passed_on_after_its_client_has_gone() {
 }
 
 #[test]
+fn a_write_that_was_stuck_on_its_way_to_the_leader_is_stored_only_if_its_client_is_still_there() {
+    for is_gone in [false, true] {
+        let mut cluster = spread(Cluster::new(2).upgraded());
+        let client = cluster.connect(0);
+        cluster.call(client, 7, &write(&[1], &small()));
+        cluster.silent = true;
+        cluster.send(client, 7, &write(&[1], &small()));
+        cluster.wait(300);
+        is_gone.then(|| cluster.hang_up(client));
+        cluster.wait(300);
+        cluster.silent = false;
+        cluster.wait(100);
+        assert_eq!(end(&cluster, 1, 1), 2 - i64::from(is_gone));
+    }
+}
+
+#[test]
+fn a_write_waits_for_a_full_follower_beyond_its_gateways_usual_patience() {
+    let mut cluster = spread(Cluster::new(2).upgraded());
+    let client = cluster.connect(0);
+    cluster.call(client, 7, &write(&[1], &small()));
+    let owe = |cluster: &mut Cluster, owed| {
+        let balance = shoal_partitions::Balance { owed, limit: 1 << 20, ..Default::default() };
+        cluster.brokers[1]
+            .api
+            .update_balances(|all| *all = [0, 2].map(|it| (shoal_base::BrokerId(it), balance)).into());
+    };
+    owe(&mut cluster, 1 << 20);
+    cluster.send(client, 7, &write(&[1], &batch(&[1], 100_000, Codec::None, None)).with_timeout_ms(30_000));
+    cluster.wait(10_000);
+    assert_eq!((end(&cluster, 1, 1), answer(&mut cluster, client)), (1, None));
+    let light = cluster.connect(0);
+    assert_eq!(outcomes(&cluster.call(light, 7, &write(&[1], &small()))), [(0, 1)]);
+    owe(&mut cluster, 0);
+    cluster.wait(100);
+    assert_eq!(answer(&mut cluster, client).unwrap(), [(0, 2)]);
+}
+
+#[test]
+fn no_part_of_a_send_is_stored_while_another_that_was_stored_in_part_is_to_come_again() {
+    let mut cluster = spread(Cluster::new(3).upgraded());
+    let client = cluster.connect(0);
+    leaders(&mut cluster, client, 6);
+    let send = |cluster: &mut Cluster, indexes: &[i32], value: &[u8]| {
+        let mut builder = shoal_records::BatchBuilder::default();
+        builder.push(1, Some(b"k"), Some(value));
+        let batch = builder.finish(Codec::None, Some(Sequence { producer: 7, epoch: 0, first: 0, last: 0 }));
+        cluster.send(client, 7, &write(indexes, &batch).with_timeout_ms(30_000));
+        cluster.wait(3200);
+        Vec::from_iter(answer(cluster, client).unwrap().into_iter().map(|it| it.0 == 0))
+    };
+    let before = cluster.image.partition(partition(1)).unwrap().clone();
+    let (epoch, version) = (before.epoch.next(), before.version + 1);
+    let leaderless = shoal_metadata::Partition { leader: None, epoch, version, ..before };
+    cluster.commit([Record::PartitionChanged(partition(1), leaderless)]);
+    assert_eq!(send(&mut cluster, &[0, 1], b"first"), [true, false]);
+    cluster.elect(1, 1);
+    assert_eq!(send(&mut cluster, &[0, 2], b"second"), [false, false]);
+    assert_eq!(send(&mut cluster, &[0, 1], b"first"), [true, true]);
+    assert_eq!([end(&cluster, 0, 0), end(&cluster, 0, 2)], [1, 0]);
+}
+
+#[test]
 fn the_leader_judges_by_the_rights_of_the_gateways_client() {
     let mut cluster = spread(Cluster::new(2).upgraded());
     // The gateway itself demands nothing.

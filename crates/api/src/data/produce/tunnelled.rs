@@ -124,6 +124,7 @@ impl Entry {
                 largest_inflated,
             }),
             has_outgrown: sent.has_outgrown,
+            first_record,
             guessed: match sent.rewinding {
                 Rewinding::SequenceReset { is_first } => SequenceHint::SequenceReset { is_first },
                 Rewinding::MayOvertake { is_wide } => SequenceHint::MayOvertake { is_wide },
