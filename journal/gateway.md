@@ -14,7 +14,7 @@ The code is in `api/src/gateway`, and works from cluster version 13.
 - **A tunnel** stands for one client's connection at one leader. There it is a connection like any other, with the client's user and address, so the same handlers judge it.
 - **A leader that cannot take a write ends the tunnel** and says how many requests it began. The gateway sends the rest to whoever leads by then, in order. A batch whose fate is unknown is repeated only if it has a sequence.
 - **A fetch** goes to all its leaders. When one has records, the others are told to answer at once.
-- **Bounds.** A write stays unanswered at the gateway, so the scheduler's limits hold it. Each leader gets 4 MiB at a time from a gateway, and takes 64 MiB from all. A write is answered within 4.5 s.
+- **Bounds.** A write stays unanswered at the gateway, so the scheduler's limits hold it. Each leader gets 4 MiB at a time from a gateway, and takes 64 MiB from all. A write is answered within 4.5 s, unless its leader [holds it back for a follower](bugs/kafkajs-passes-the-admission-of-writes.md).
 
 ## Options that lost, on reading
 

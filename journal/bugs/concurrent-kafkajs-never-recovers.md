@@ -1,14 +1,6 @@
 # concurrent-kafkajs-never-recovers
 
-**Status:** open, no time. **Kind:** C.
-
-**Feature:** producing. **Title:** After one fault, concurrent sends of an idempotent KafkaJS keep each other refused.
-
-**What is left:** If its concurrent sends each go to several partitions, an idempotent KafkaJS can get next to nothing through after a cut link or a restart, with NOT_ENOUGH_REPLICAS. It recovers only by chance. Make the producer anew, or send one call at a time.
-
-**Met:** in one fault.
-
-**Test:** `concurrent-kafkajs-never-recovers`.
+**Status:** fixed. **Kind:** C.
 
 **Found by:** an independent check of 0.6.0's fixes.
 
@@ -18,4 +10,6 @@ Sends to one partition or to all six recovered. So did all after the cut on 0.5.
 
 **The cause.** [An overtaking send](../overtaking-sends.md) is refused in one partition, while its other batches are stored. KafkaJS takes back the sequences of those too. So the next send overtakes there, is stored elsewhere, and so on, each time for 5 s more.
 
-**A fix to try:** Refuse such a request whole, before any batch goes to its leader. The gateway's `Rewinds` knows which partitions await a retry.
+**The fix.** A connection remembers each batch that was stored in a request that will be repeated. Any other request that would take the sequence of one is refused whole, before a leader sees it, for up to 5 s. So a refusal leaves nothing more to be repeated.
+
+**The tests.** The case, and `no_part_of_a_send_is_stored_while_another_that_was_stored_in_part_is_to_come_again`.

@@ -1,14 +1,6 @@
 # kafkajs-passes-the-admission-of-writes
 
-**Status:** open, no time. **Kind:** E.
-
-**Feature:** producing. **Title:** Overload by KafkaJS still becomes a storm of retries.
-
-**What is left:** If producers of KafkaJS offer more than a leader's link can carry, under a third of that gets through. Sends fail, and those without idempotence are stored several times. Set quotas.
-
-**Met:** in overload.
-
-**Test:** `kafkajs-passes-the-admission-of-writes`.
+**Status:** fixed. **Kind:** E.
 
 **Found by:** an independent check of 0.6.0's fixes.
 
@@ -18,4 +10,8 @@ With one send each it holds. 0.5.0 has it too, with 0.31 and 0.35, but with far 
 **The cause.** By reading, a write in a tunnel never waits for [its followers' accounts](../admission-by-delivery.md), which only the scheduler of sockets asks. The leader takes 4 MiB from each gateway.
 The gateway fails the write after 4.5 s, even while its partition makes progress, and sends more, although the batch stays in the log.
 
-**A fix to try:** Hold a tunnel's writes back by the same accounts, and let a passed-on write wait for its own time-out while its leader reports progress.
+**The fix.** A leader holds a tunnel's next write back by the same accounts (`gateway/admission.rs`), and tells its gateway so each second. The gateway then lets that client's writes, and those behind the full window, wait for their own time-outs.
+
+**The tests.** The case, and `a_write_waits_for_a_full_follower_beyond_its_gateways_usual_patience`.
+
+**The cost.** Tunnels wait in the order of their coming, and not fairly by tenant, in a queue beside that of the sockets. A broker with tunnels reads the accounts once more in each turn.

@@ -1,14 +1,6 @@
 # old-leader-reorders-kafka-python
 
-**Status:** open, no time. **Kind:** B.
-
-**Feature:** producing. **Title:** When a leader moves, records of kafka-python 2.0 can be stored out of order.
-
-**What is left:** After a leader has moved, kafka-python 2.0 can have confirmed records stored before earlier ones of the same partition, although it has retried nothing. Set `max_in_flight_requests_per_connection=1`.
-
-**Met:** in one fault.
-
-**Test:** `old-leader-reorders-kafka-python`.
+**Status:** fixed. **Kind:** B.
 
 **Found by:** an independent check of 0.6.0's fixes.
 
@@ -18,4 +10,8 @@ None did without the moves, at 2 ms, or on 0.5.0, which refuses such writes. By 
 **The cause.** Its writes have the version and the leader epoch of KafkaJS's, on a connection without a handshake. So `may_write_to_a_gateway` lets the former leader pass them on, although that client was never shown a gateway.
 Its next metadata names the true leader, and what it sends there overtakes what is still in the tunnel.
 
-**A fix to try:** Pass writes on only for a client that has asked for metadata as KafkaJS does, or whose batches have KafkaJS's whole signature.
+**The fix.** A batch with that leader epoch must also have a producer's epoch, as KafkaJS gives even without an id, unless its client was shown a gateway. Kafka-python gives none, and is refused as on 0.5.0.
+
+**What lost,** on reading. To serve only those that were shown a gateway would shut out a KafkaJS whose connections come from different addresses.
+
+**The tests.** The case, and `a_write_with_the_bytes_of_an_old_kafka_python_is_not_passed_on`.

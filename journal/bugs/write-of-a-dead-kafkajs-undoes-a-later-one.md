@@ -1,14 +1,6 @@
 # write-of-a-dead-kafkajs-undoes-a-later-one
 
-**Status:** open, no time. **Kind:** B.
-
-**Feature:** producing. **Title:** A write of KafkaJS can be stored after its client has gone, behind later ones.
-
-**What is left:** If the link between a gateway and a leader fails for a second or two, a write whose client has closed its connection meanwhile is still stored, behind records that others have sent since. In a compacted topic it replaces their values.
-
-**Met:** in one fault.
-
-**Test:** `write-of-a-dead-kafkajs-undoes-a-later-one`.
+**Status:** fixed. **Kind:** B.
 
 **Found by:** an independent check of 0.6.0's fixes.
 
@@ -17,4 +9,8 @@ It came first without the cut, and on 0.5.0, where the client writes to the lead
 
 **The cause.** A leader begins a tunnel's request as it arrives, and the gateway's `Close` lies behind it in the same stream. Nothing asks whether its client is still there, although the gateway has long known.
 
-**A fix to try:** Have a leader probe before it begins a write that has been long on its way, which it can tell by the gateway's clock. A look at what follows in the stream would not do if the close is lost.
+**The fix.** Each request in a tunnel bears the gateway's time. A write that took 100 ms longer than the tunnel's quickest message begins only once the gateway has said that the tunnel is still open (`gateway/lateness.rs`).
+
+**The tests.** The case, and `a_write_that_was_stuck_on_its_way_to_the_leader_is_stored_only_if_its_client_is_still_there`.
+
+**The cost.** On a congested link a write takes a round trip more. The gateway's word is believed however late it comes, or such a link would carry nothing. So a second cut within that round trip is not noticed.

@@ -157,7 +157,7 @@ def two_gateways_deliver_a_record_twice(cluster):
     return twice and f"{twice} of {len(seen)} records were delivered twice, with no rebalance"
 
 
-@case(fails="the dead producer's record lies behind")
+@case
 def write_of_a_dead_kafkajs_undoes_a_later_one(cluster):
     """N8, P16. KafkaJS sends and is killed, while its gateway is cut off from the leader for a second. The control has no cut."""
     cluster.segment(3), cluster.grow(3), lay_out(cluster, "t", [1, 3], [2, 3])
@@ -175,7 +175,7 @@ def write_of_a_dead_kafkajs_undoes_a_later_one(cluster):
     return log[-1] != "new" and f"the dead producer's record lies behind one that was sent after its death: {log}"
 
 
-@case(fails="producers have not recovered")
+@case
 def concurrent_kafkajs_never_recovers(cluster):
     """P15, P59. Idempotent producers have eight sends to three partitions under way. One link is cut for 8 s, but not in the control."""
     cluster.segment(3), cluster.grow(3), lay_out(cluster, "t", *SPREAD * 2)

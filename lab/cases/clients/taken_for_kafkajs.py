@@ -23,7 +23,7 @@ print(json.dumps([number for _, number in sorted(confirmed)]))
 """
 
 
-@case(in_memory=True, fails="lie before earlier ones")
+@case(in_memory=True)
 def old_leader_reorders_kafka_python(cluster):
     """P16, P59. Kafka-python 2.0.2 retries nothing. Its leader moves 30 times among brokers 10 ms apart, but not in the control."""
     Wires(cluster, 3).ways(10), cluster.grow(3), lay_out(cluster, "t", [1, 2, 3])

@@ -23,7 +23,7 @@ for (let name = 0; name < 18; name++) {
 setTimeout(() => (console.log(JSON.stringify(ends)), process.exit()), 1000 * seconds)"""
 
 
-@case(in_memory=True, fails="of the limit was confirmed")
+@case(in_memory=True)
 def kafkajs_passes_the_admission_of_writes(cluster):
     """P62, N7. Eighteen producers each have eight sends to one partition under way, on uplinks of 40 Mbit/s. In the control it is one."""
     wires, writers = wired(cluster, 6, 6)

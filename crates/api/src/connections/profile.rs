@@ -38,6 +38,7 @@ const PRODUCE_OF_KAFKA_2_0: i16 = 6;
 const FETCH_OF_KAFKA_2_0: i16 = 8;
 /// In a batch.
 const LEADER_EPOCH_BYTES: std::ops::Range<usize> = 12..16;
+const PRODUCER_EPOCH_BYTES: std::ops::Range<usize> = 51..53;
 
 #[derive(Clone, Copy, Default)]
 pub(crate) struct ClientProfile {
@@ -141,16 +142,22 @@ impl ClientProfile {
         is_no_newer && self.may_be_kafkajs() && (is_like_theirs || self.was_shown_a_gateway)
     }
 
-    /// Whether a batch has the leader epoch that KafkaJS gives. Most clients give none. It need not be a sound batch.
-    pub fn has_bytes_of_kafkajs(batch: &[u8]) -> bool {
-        batch.get(LEADER_EPOCH_BYTES) == Some(&[0; 4])
+    /// Whether a batch has the epochs that KafkaJS gives, or a client of Kafka 2.0. It need not be a sound batch.
+    ///
+    /// Kafka-python 2.0 gives the same leader epoch as KafkaJS, but no producer's. It knows the true leaders, so what it sends to a
+    /// new one would overtake what the old one passes on.
+    pub fn has_bytes_for_a_gateway(version: i16, batch: &[u8]) -> bool {
+        let has_leader_epoch = || batch.get(LEADER_EPOCH_BYTES) == Some(&[0; 4]);
+        let has_producer_epoch = || batch.get(PRODUCER_EPOCH_BYTES) != Some(&[0xff; 2]);
+        match version {
+            PRODUCE_OF_KAFKAJS => has_leader_epoch() && has_producer_epoch(),
+            PRODUCE_OF_KAFKA_2_0 => !has_leader_epoch() || has_producer_epoch(),
+            _ => false,
+        }
     }
 
-    pub fn may_write_to_a_gateway(self, version: i16, has_bytes_of_kafkajs: bool) -> bool {
-        self.may_use_a_gateway(
-            has_bytes_of_kafkajs || version == PRODUCE_OF_KAFKA_2_0,
-            version <= PRODUCE_OF_KAFKAJS,
-        )
+    pub fn may_write_to_a_gateway(self, version: i16, has_bytes_for_a_gateway: bool) -> bool {
+        self.may_use_a_gateway(has_bytes_for_a_gateway, version <= PRODUCE_OF_KAFKAJS)
     }
 
     pub fn may_fetch_from_a_gateway(self, request: &FetchRequest, version: i16) -> bool {

@@ -30,7 +30,7 @@ use super::recompression::Target;
 use super::throttling::ProduceQuota;
 use super::timestamps;
 use crate::Api;
-use crate::connections::{ClientProfile, ConnectionId, Connections, PRODUCE_OF_KAFKAJS, Reason, Responder};
+use crate::connections::{ClientProfile, ConnectionId, Connections, Reason, Responder};
 use crate::failure::Failure;
 use crate::handler::{Call, Handler};
 use crate::request::Unparsed;
@@ -54,8 +54,8 @@ pub(crate) struct Produce {
     transactional_id: Option<SmolStr>,
     acks: i16,
     timeout: Duration,
-    /// See [`ClientProfile::has_bytes_of_kafkajs`].
-    has_bytes_of_kafkajs: bool,
+    /// See [`ClientProfile::has_bytes_for_a_gateway`].
+    has_bytes_for_a_gateway: bool,
     /// See [`ClientProfile::has_unsafe_signature`].
     has_unsafe_signature: bool,
     /// See [`ClientProfile::has_fragile_signature`].
@@ -109,7 +109,7 @@ impl Produce {
             transactional_id: transactional_id.map(|id| String::from_utf8_lossy(id).into()),
             acks,
             timeout: Duration::from_millis(timeout_ms.max(0) as u64),
-            has_bytes_of_kafkajs: false,
+            has_bytes_for_a_gateway: false,
             has_unsafe_signature: false,
             has_fragile_signature: false,
             may_be_split: false,
@@ -142,8 +142,8 @@ impl Produce {
                 let stage = stage.unwrap_or_else(Stage::Failed);
                 let batch = if let Stage::Checked(it) = &stage { Some(it.batch.header()) } else { None };
                 let sequence = batch.and_then(BatchHeader::sequence);
-                request.has_bytes_of_kafkajs |=
-                    header.version == PRODUCE_OF_KAFKAJS && ClientProfile::has_bytes_of_kafkajs(records);
+                request.has_bytes_for_a_gateway |=
+                    ClientProfile::has_bytes_for_a_gateway(header.version, records);
                 request.has_unsafe_signature |= batch.is_some_and(|it| {
                     ClientProfile::has_unsafe_signature(header.version, request.timeout, it)
                 });

@@ -10,10 +10,15 @@ use shoal_records::Codec;
 use crate::cluster::{Client, Cluster, TOPIC, frame_from, partition};
 use crate::locked::{allowing, origin};
 use crate::produce::outcomes;
-use crate::requests::{batch, fetch, fetched, produce, small, topic};
+use crate::requests::{batch, fetch, fetched, produce, topic};
 use crate::samples::{add, of};
+use crate::split_sends::WITHOUT_ID;
 
 const TIMED_OUT: i16 = 7;
+
+fn small() -> NewBatch {
+    batch(&[1], 100, Codec::None, Some(WITHOUT_ID))
+}
 
 /// Brokers 0 and 1 each lead the partition of their number.
 fn spread(mut cluster: Cluster) -> Cluster {
@@ -96,6 +101,15 @@ fn a_gateway_has_each_batch_stored_by_its_leader_and_in_order() {
 }
 
 #[test]
+fn a_write_with_the_bytes_of_an_old_kafka_python_is_not_passed_on() {
+    let mut cluster = spread(Cluster::new(2).upgraded());
+    for version in [6, 7] {
+        let refused = outcomes(&cluster.ask(0, version, &write(&[1], &crate::requests::small())));
+        assert_eq!(refused, [(ErrorCode::NotLeaderOrFollower.code(), -1)]);
+    }
+}
+
+#[test]
 fn a_client_that_is_taken_for_kafkajs_is_served_in_its_own_versions() {
     let mut cluster = spread(Cluster::new(2).upgraded());
     let client = cluster.connect(0);
@@ -126,7 +140,7 @@ fn writes_that_reach_a_deposed_leader_go_on_to_the_next_once_and_in_order() {
 #[test]
 fn a_batch_in_doubt_is_repeated_only_if_it_has_a_sequence() {
     let numbered = Sequence { producer: 7, epoch: 0, first: 0, last: 0 };
-    for (sequence, is_confirmed) in [(None, false), (Some(numbered), true)] {
+    for (sequence, is_confirmed) in [(Some(WITHOUT_ID), false), (Some(numbered), true)] {
         let mut cluster = spread(Cluster::new(2).upgraded());
         let client = cluster.connect(0);
         cluster.call(client, 7, &write(&[1], &small()));
@@ -200,12 +214,14 @@ fn a_write_waits_for_a_full_follower_beyond_its_gateways_usual_patience() {
     cluster.call(client, 7, &write(&[1], &small()));
     let owe = |cluster: &mut Cluster, owed| {
         let balance = shoal_partitions::Balance { owed, limit: 1 << 20, ..Default::default() };
-        cluster.brokers[1]
-            .api
-            .update_balances(|all| *all = [0, 2].map(|it| (shoal_base::BrokerId(it), balance)).into());
+        cluster.brokers[1].api.update_balances(|all| *all = vec![(shoal_base::BrokerId(0), balance)]);
     };
     owe(&mut cluster, 1 << 20);
-    cluster.send(client, 7, &write(&[1], &batch(&[1], 100_000, Codec::None, None)).with_timeout_ms(30_000));
+    cluster.send(
+        client,
+        7,
+        &write(&[1], &batch(&[1], 100_000, Codec::None, Some(WITHOUT_ID))).with_timeout_ms(30_000),
+    );
     cluster.wait(10_000);
     assert_eq!((end(&cluster, 1, 1), answer(&mut cluster, client)), (1, None));
     let light = cluster.connect(0);
@@ -262,7 +278,7 @@ fn a_write_is_charged_once_to_its_clients_quota_at_the_gateway() {
     let mut cluster = spread(Cluster::new(2).upgraded());
     let anyone = QuotaEntity { user: EntityName::Default, client_id: EntityName::Default };
     cluster.commit([Record::QuotasChanged(Box::new(anyone), [std::num::NonZero::new(1000), None])]);
-    let large = write(&[1], &batch(&[1], 20_000, Codec::None, None));
+    let large = write(&[1], &batch(&[1], 20_000, Codec::None, Some(WITHOUT_ID)));
     assert!(cluster.ask(0, 7, &large).throttle_time_ms > 5000);
     assert_eq!(cluster.ask(1, 7, &write(&[1], &small())).throttle_time_ms, 0);
 }

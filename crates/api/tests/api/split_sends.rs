@@ -12,7 +12,7 @@ use crate::produce::outcomes;
 use crate::requests::{batch, produce, small, topic};
 use crate::samples::{add, of};
 
-const WITHOUT_ID: Sequence = Sequence { producer: -1, epoch: 0, first: 0, last: 0 };
+pub const WITHOUT_ID: Sequence = Sequence { producer: -1, epoch: 0, first: 0, last: 0 };
 
 /// `None` if the broker hangs up.
 fn write(

@@ -21,7 +21,7 @@ use crate::topics::TopicKey;
 impl Produce {
     pub(super) fn is_for_a_gateway(&self, api: &Api, to: &Responder, replicas: &ReplicaHandle) -> bool {
         let profile = api.connections.profile(to.connection);
-        profile.may_write_to_a_gateway(to.header.version, self.has_bytes_of_kafkajs)
+        profile.may_write_to_a_gateway(to.header.version, self.has_bytes_for_a_gateway)
             && match self.transactional_id.is_some() && profile.was_shown_a_gateway() {
                 // A change to a tunnel amid a transaction would look like a new connection, which fails the one after an abort.
                 true => api.passes_on_if(to, replicas, || true),
@@ -55,7 +55,7 @@ impl Produce {
             transactional_id: write.transactional_id.map(Into::into),
             acks: -1,
             timeout,
-            has_bytes_of_kafkajs: false,
+            has_bytes_for_a_gateway: false,
             has_unsafe_signature: false,
             may_be_split: false,
             bytes: entries.iter().map(|it| it.bytes as usize).sum(),
