@@ -3,7 +3,7 @@
 Each has a file that tells how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. A bug's kind is (A) lost data, (B) a wrong answer,
 (C) a crash or hang, (D) a security hole, or (E) another broken promise. What is left of each is under [Known issues](../../docs/known-issues.md).
 
-## Fixed (878)
+## Fixed (882)
 
 - **Lost data:** [a-seed-outvotes-a-survivor](a-seed-outvotes-a-survivor.md), [abandoned-request](abandoned-request.md),
   [another-kafka-brokers-retention-empties-the-copy](another-kafka-brokers-retention-empties-the-copy.md),
@@ -270,7 +270,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [new-topic-inherits-forgotten-offsets](new-topic-inherits-forgotten-offsets.md),
   [no-alert-fires-when-every-pod-is-gone](no-alert-fires-when-every-pod-is-gone.md), [no-such-group](no-such-group.md),
   [offset-of-old-topic](offset-of-old-topic.md), [old-disk-forgets-its-promise](old-disk-forgets-its-promise.md),
-  [old-folder-restamped](old-folder-restamped.md), [old-metadata-serves-deleted-records-from-the-store](old-metadata-serves-deleted-records-from-the-store.md),
+  [old-folder-restamped](old-folder-restamped.md), [old-leader-reorders-kafka-python](old-leader-reorders-kafka-python.md),
+  [old-metadata-serves-deleted-records-from-the-store](old-metadata-serves-deleted-records-from-the-store.md),
   [old-restore-drops-the-added-markers](old-restore-drops-the-added-markers.md), [old-standby-backed-up-in-silence](old-standby-backed-up-in-silence.md),
   [orphan-loses-its-doubt-of-a-gap](orphan-loses-its-doubt-of-a-gap.md), [other-false-alarms](other-false-alarms.md),
   [overdue-write-blames-replicas](overdue-write-blames-replicas.md), [override-brings-deleted-keys-back](override-brings-deleted-keys-back.md),
@@ -324,7 +325,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [verify-passes-a-group-that-went-back-to-the-source](verify-passes-a-group-that-went-back-to-the-source.md),
   [verify-passes-without-users-and-acls](verify-passes-without-users-and-acls.md), [very-old-log-raises-a-false-alarm](very-old-log-raises-a-false-alarm.md),
   [whole-restore-after-one-topic-drops-access](whole-restore-after-one-topic-drops-access.md), [wide-sarama-stores-twice](wide-sarama-stores-twice.md),
-  [wiped-seeds-found-again](wiped-seeds-found-again.md).
+  [wiped-seeds-found-again](wiped-seeds-found-again.md), [write-of-a-dead-kafkajs-undoes-a-later-one](write-of-a-dead-kafkajs-undoes-a-later-one.md).
 - **Crashes and hangs:** [a-damaged-count-ends-a-range](a-damaged-count-ends-a-range.md),
   [abort-after-a-lost-request-ends-librdkafka](abort-after-a-lost-request-ends-librdkafka.md),
   [abort-of-librdkafka-stalls-the-next-transaction](abort-of-librdkafka-stalls-the-next-transaction.md),
@@ -335,7 +336,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [blocked-log](blocked-log.md), [busy-partition-hides-a-quiet-ones-end](busy-partition-hides-a-quiet-ones-end.md),
   [clean-stop-lists-no-brokers](clean-stop-lists-no-brokers.md), [colliding-producer-ids](colliding-producer-ids.md),
   [compaction-blocks-other-topics](compaction-blocks-other-topics.md), [compaction-of-large-keys](compaction-of-large-keys.md),
-  [consume-waits-for-ever](consume-waits-for-ever.md),
+  [concurrent-kafkajs-never-recovers](concurrent-kafkajs-never-recovers.md), [consume-waits-for-ever](consume-waits-for-ever.md),
   [copy-of-a-compacted-topic-has-a-transaction-that-never-ends](copy-of-a-compacted-topic-has-a-transaction-that-never-ends.md),
   [corrupt-file-holds-scrub-and-start](corrupt-file-holds-scrub-and-start.md), [costly-start](costly-start.md),
   [cut-off-broker-keeps-kafka-go-out](cut-off-broker-keeps-kafka-go-out.md), [cut-off-broker-keeps-new-clients-out](cut-off-broker-keeps-new-clients-out.md),
@@ -506,6 +507,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [invalid-certificate-is-loaded](invalid-certificate-is-loaded.md),
   [kafkajs-cannot-commit-at-a-new-coordinator](kafkajs-cannot-commit-at-a-new-coordinator.md),
   [kafkajs-is-refused-for-good-over-a-header](kafkajs-is-refused-for-good-over-a-header.md),
+  [kafkajs-passes-the-admission-of-writes](kafkajs-passes-the-admission-of-writes.md),
   [kafkajs-standby-cannot-send-offsets](kafkajs-standby-cannot-send-offsets.md),
   [killed-backup-leaves-a-part-of-an-object](killed-backup-leaves-a-part-of-an-object.md),
   [killed-upload-outlasts-its-topic](killed-upload-outlasts-its-topic.md), [large-group-cannot-be-restored](large-group-cannot-be-restored.md),
@@ -608,12 +610,13 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [refused-voter-cannot-stand-in](refused-voter-cannot-stand-in.md), [two-of-three-return-in-vain](two-of-three-return-in-vain.md),
   [wiped-plus-dead-stops](wiped-plus-dead-stops.md).
 
-## There was no time for these (55)
+## There was no time for these (57)
 
 - **Lost data:** [clone-with-its-memory-is-the-original](clone-with-its-memory-is-the-original.md),
   [given-up-change-undoes-a-later-one](given-up-change-undoes-a-later-one.md),
   [last-delivery-follows-another-bad-job](last-delivery-follows-another-bad-job.md),
   [position-without-an-epoch-skips-new-records](position-without-an-epoch-skips-new-records.md),
+  [quiet-kafkajs-loses-records-before-the-raise](quiet-kafkajs-loses-records-before-the-raise.md),
   [reverted-machine-stays-trusted](reverted-machine-stays-trusted.md), [rollback-unseen](rollback-unseen.md),
   [send-straddles-a-gateway-that-returns](send-straddles-a-gateway-that-returns.md),
   [stock-client-repeats-a-deletion-unnoticed](stock-client-repeats-a-deletion-unnoticed.md),
@@ -647,7 +650,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [follower-stays-out-while-links-are-full](follower-stays-out-while-links-are-full.md), [frozen-rack-loses-leaders](frozen-rack-loses-leaders.md),
   [innocent-connections-are-closed](innocent-connections-are-closed.md), [kafkajs-reads-across-racks](kafkajs-reads-across-racks.md),
   [large-batches-outlast-narrow-links](large-batches-outlast-narrow-links.md), [newcomer-waits-behind-a-flood](newcomer-waits-behind-a-flood.md),
-  [overload-on-far-links-stops-light-writers](overload-on-far-links-stops-light-writers.md),
+  [overload-on-far-links-stops-light-writers](overload-on-far-links-stops-light-writers.md), [quiet-sarama-fails-its-sends](quiet-sarama-fails-its-sends.md),
   [refused-first-batch-is-forgotten-in-a-restart](refused-first-batch-is-forgotten-in-a-restart.md),
   [restless-producer-of-kafka-stops-cuts](restless-producer-of-kafka-stops-cuts.md),
   [slow-journal-costs-a-follower-its-place](slow-journal-costs-a-follower-its-place.md), [stock-clients-wait-a-minute](stock-clients-wait-a-minute.md),
