@@ -351,7 +351,9 @@ impl ControlPlane {
 
     /// The report goes both by UDP and by TCP, since the fault that it tells of may stop either.
     fn report_health(&mut self, now: Now, peers: PeerHealth) {
-        if let Some(report) = self.vitals.report(now.at, self.stall(now.at), peers).filter(|_| self.serving) {
+        let report =
+            self.vitals.report(now.at, self.stall(now.at), peers, || self.quorum.image().brokers().count());
+        if let Some(report) = report.filter(|_| self.serving) {
             self.membership.send_health(now, report.clone());
             self.ask(now, Request::ReportHealth(report));
         }

@@ -14,8 +14,10 @@ use shoal_storage::Health;
 const WHEN_WELL: Duration = Duration::from_millis(500);
 const WHEN_STALLED: Duration = Duration::from_millis(100);
 const REPORT_EVERY: Duration = Duration::from_millis(200);
-/// On a congested network every broker has a queue. The controller remembers that for 2 s.
-const REPORT_A_QUEUE_EVERY: Duration = Duration::from_millis(600);
+/// On a congested network every broker has a queue. They report that so seldom that the controller hears of one only this often,
+const BETWEEN_QUEUES_OF_ALL: Duration = Duration::from_millis(2);
+/// but well within the 2 s for which it remembers.
+const LONGEST_BETWEEN_QUEUES: Duration = Duration::from_millis(600);
 /// A peer's word that it has newer metadata is believed for this long, since the peer may be from a history
 /// that an operator has overridden. The monitors repeat their word far more often to a broker that stalls.
 const HEARSAY_LASTS: Duration = Duration::from_secs(4);
@@ -117,6 +119,7 @@ impl Vitals {
         now: Moment,
         stall: Option<Stall>,
         peers: PeerHealth,
+        brokers: impl FnOnce() -> usize,
     ) -> Option<Box<HealthReport>> {
         let (kept_busy, fails_writes) = (self.load.kept_busy, self.load.has_long_write_stall);
         let report = HealthReport { serial: self.reports, stall, kept_busy, fails_writes, peers };
@@ -125,8 +128,10 @@ impl Vitals {
             None => report.has_own_trouble(),
         };
         let PeerHealth { late, lost, are_most_queued, .. } = &report.peers;
-        let is_queue_due =
-            *are_most_queued && (self.queue_reported_at.is_none_or(|at| now - at >= REPORT_A_QUEUE_EVERY));
+        let is_queue_due = *are_most_queued
+            && (self.queue_reported_at.is_none_or(|at| {
+                now - at >= LONGEST_BETWEEN_QUEUES.min(BETWEEN_QUEUES_OF_ALL * brokers() as u32)
+            }));
         (is_due || is_queue_due || !late.is_empty() || !lost.is_empty()).then(|| {
             self.queue_reported_at = report.peers.are_most_queued.then_some(now).or(self.queue_reported_at);
             self.reports += 1;
@@ -187,12 +192,15 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_queue_is_reported_less_often_than_a_lost_peer() {
-        for (lost, expected) in [(vec![], 5), (vec![BrokerId(1)], 30)] {
+    fn in_a_large_cluster_a_queue_is_reported_less_often_than_a_lost_peer() {
+        for (brokers, lost, expected) in [(300, vec![], 5), (300, vec![BrokerId(1)], 30), (30, vec![], 30)] {
             let (mut vitals, peers) =
                 (Vitals::default(), PeerHealth { are_most_queued: true, lost, ..PeerHealth::default() });
             let moments = (0..30).map(|tenths| Moment::START + Duration::from_millis(100 * tenths));
-            assert_eq!(moments.filter_map(|now| vitals.report(now, None, peers.clone())).count(), expected);
+            assert_eq!(
+                moments.filter_map(|now| vitals.report(now, None, peers.clone(), || brokers)).count(),
+                expected
+            );
         }
     }
 }
