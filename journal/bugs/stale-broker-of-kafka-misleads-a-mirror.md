@@ -17,6 +17,6 @@ Until Kafka has fenced the broker, a cut that meets a difference waits.
 
 **What was turned down.** DescribeQuorum would show whether one broker is current, whatever else is cut off. It needs KRaft and a right on the cluster, and a broker that is cut off takes a minute to fail it.
 
-**What it does not cover.** Two brokers that are cut off together, and are in different racks or have none, can still agree on the past. That was not run.
+**Mended later.** [Two brokers that were cut off together](two-stale-brokers-of-kafka-mislead-a-mirror.md) could still agree on the past.
 
 **The tests.** `stale-broker-of-kafka-keeps-a-short-retention`, `deposed-coordinator-of-kafka-undoes-a-seek`, and the other cases of their file.

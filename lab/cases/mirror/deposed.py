@@ -4,11 +4,11 @@ import time
 from contextlib import suppress
 
 from confluent_kafka import KafkaException, Producer
-from confluent_kafka.admin import AdminClient, AlterConfigOpType, ConfigEntry, ConfigResource, NewTopic
+from confluent_kafka.admin import AdminClient, NewTopic
 from shoal_rig.shell import sh, until
 from support.commands import said
 from support.groups import commit, committed, coordinator
-from support.kafka import KafkaCluster
+from support.kafka import KafkaCluster, configure, retention
 from support.rig import FAULT, case, host
 from support.standbys import force, mirror, site, stored_commit, time_of_cut
 from support.stock_clients import everything, servers
@@ -20,17 +20,6 @@ def has_fenced(broker, stale):
         return (
             stale not in AdminClient({"bootstrap.servers": host(broker), "log_level": 0}).list_topics(timeout=3).brokers
         )
-
-
-def configure(settings, topic, configs):
-    entries = [ConfigEntry(*it, incremental_operation=AlterConfigOpType.SET) for it in configs.items()]
-    admin = AdminClient(settings)
-    [
-        it.result(30)
-        for it in admin.incremental_alter_configs(
-            [ConfigResource("topic", topic, incremental_configs=entries)]
-        ).values()
-    ]
 
 
 def deposed(cluster, is_kafka=True, configs=None):
@@ -108,13 +97,6 @@ def deposed_coordinator_of_kafka_spoils_a_move(cluster):
         not done.returncode
         and (found := committed(servers(second))[0]) != 10
         and f"g was at 10, and is at {found}: {said(done)}"
-    )
-
-
-def retention(site):
-    admin = AdminClient(servers(site))
-    return next(
-        it.result(30)["retention.ms"].value for it in admin.describe_configs([ConfigResource("topic", "t")]).values()
     )
 
 

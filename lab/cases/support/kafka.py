@@ -84,11 +84,30 @@ def start_three_kafkas(cluster):
     return admin
 
 
+def configure(settings, topic, configs):
+    entries = [ConfigEntry(*it, incremental_operation=AlterConfigOpType.SET) for it in configs.items()]
+    admin = AdminClient(settings)
+    [
+        it.result(30)
+        for it in admin.incremental_alter_configs(
+            [ConfigResource("topic", topic, incremental_configs=entries)]
+        ).values()
+    ]
+
+
+def retention(site):
+    admin = AdminClient(servers(site))
+    return next(
+        it.result(30)["retention.ms"].value for it in admin.describe_configs([ConfigResource("topic", "t")]).values()
+    )
+
+
 class KafkaCluster(Cluster):
     """Kafka under an unchanged case. As in Shoal, the first three brokers vote, and topics have three replicas with two in sync."""
 
     jvm = (*JAVA, "-Xmx512m", "-XX:+UseSerialGC")
     more_configs: Mapping[str, object] = {}
+    voters = 3
 
     def grow(self, size):
         new, self.size = range(self.size + 1, size + 1), size
@@ -99,13 +118,15 @@ class KafkaCluster(Cluster):
         assert self.healthy(150), "Kafka did not start"
 
     def format(self, broker):
-        here, votes, replicas = host(broker), broker <= 3, min(self.size, 3)
+        here, votes, replicas = host(broker), broker <= self.voters, min(self.size, 3)
         told = re.search(r"--advertise (\S+)", self.flags.get(broker, ""))
         configs = {
             "process.roles": "broker" + ",controller" * votes,
             "node.id": broker,
             "log.dirs": self.data(broker),
-            "controller.quorum.voters": ",".join(f"{it}@{host(it)}:9093" for it in range(1, replicas + 1)),
+            "controller.quorum.voters": ",".join(
+                f"{it}@{host(it)}:9093" for it in range(1, min(self.size, self.voters) + 1)
+            ),
             "controller.listener.names": "CONTROLLER",
             "inter.broker.listener.name": "PEERS",
             "listener.security.protocol.map": "CLIENTS:PLAINTEXT,PEERS:PLAINTEXT,CONTROLLER:PLAINTEXT",

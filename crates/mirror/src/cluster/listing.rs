@@ -7,7 +7,6 @@ use anyhow::{Result, bail};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use kafka_protocol::ResponseError;
-use kafka_protocol::messages::metadata_request::MetadataRequestTopic;
 use kafka_protocol::messages::metadata_response::MetadataResponseTopic;
 use kafka_protocol::messages::{MetadataRequest, MetadataResponse};
 use shoal_client::{BrokerId, Target};
@@ -18,16 +17,28 @@ use crate::catalog::Selection;
 
 /// Two lists outlast one broker or rack that is cut off. The third request spares the wait for a silent broker.
 const LISTS_WANTED: usize = 2;
-const BROKERS_ASKED: usize = 3;
-const LIST_TIMEOUT: Duration = Duration::from_secs(2);
+pub(super) const BROKERS_ASKED: usize = 3;
+pub(super) const LIST_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl Cluster {
     /// Every topic that any of a few brokers lists. A broker of Kafka that is cut off answers from old metadata.
     pub(super) async fn list_topics(&self, selection: &Selection) -> Result<MetadataResponse> {
-        let mut list = self.needed("list the topics", self.client.metadata(None).await)?;
+        let request = MetadataRequest::default().with_topics(None).with_allow_auto_topic_creation(false);
+        let of_kafka = async {
+            match self.may_answer_from_the_past().await {
+                true => self.ask_witnesses(&request, Ok, |_, _| true).await.map(Some),
+                false => Ok(None),
+            }
+        };
+        let (mut list, others) =
+            self.needed("list the topics", tokio::try_join!(self.client.metadata(None), of_kafka))?;
         if self.role == super::SOURCE {
-            let others = self.further_lists(&list, None).await;
-            list.topics = union(others.into_iter().flat_map(|(_, it)| it.topics).chain(list.topics));
+            let others = match others {
+                Some(others) => others,
+                None => self.further_lists(&list, &request).await,
+            };
+            let others = others.into_iter().filter(|it| it.cluster_id == list.cluster_id);
+            list.topics = union(others.flat_map(|it| it.topics).chain(list.topics));
             let listed =
                 BTreeSet::from_iter(list.topics.iter().filter_map(|it| Some(it.name.as_ref()?.as_str())));
             let known =
@@ -39,23 +50,19 @@ impl Cluster {
         Ok(list)
     }
 
-    /// Of brokers in different racks, as far as there are any.
-    pub(super) async fn further_lists(
+    async fn further_lists(
         &self,
         first: &MetadataResponse,
-        topics: Option<Vec<MetadataRequestTopic>>,
-    ) -> Vec<(BrokerId, MetadataResponse)> {
-        let (mut brokers, mut racks) = (Vec::from_iter(&first.brokers), BTreeSet::new());
-        if brokers.len() < LISTS_WANTED {
+        request: &MetadataRequest,
+    ) -> Vec<MetadataResponse> {
+        if first.brokers.len() < LISTS_WANTED {
             return Vec::new();
         }
-        brokers.sort_by_cached_key(|it| !racks.insert(&it.rack));
-        let request = MetadataRequest::default().with_topics(topics).with_allow_auto_topic_creation(false);
-        let asked = brokers.iter().take(BROKERS_ASKED).map(|it| it.node_id);
-        let call = async |id| Some((id, self.client.call_once(Target::Broker(id), &request).await.ok()?));
-        let calls = FuturesUnordered::from_iter(asked.map(call));
+        let asked = across_racks(first).into_iter().take(BROKERS_ASKED);
+        let calls =
+            FuturesUnordered::from_iter(asked.map(|id| self.client.call_once(Target::Broker(id), request)));
         let answers =
-            calls.filter_map(async |answer| answer.filter(|(_, it)| it.cluster_id == first.cluster_id));
+            calls.filter_map(async |answer| answer.ok().filter(|it| it.cluster_id == first.cluster_id));
         answers.take(LISTS_WANTED).take_until(sleep(LIST_TIMEOUT)).collect().await
     }
 
@@ -80,6 +87,13 @@ impl Cluster {
         }
         Ok(())
     }
+}
+
+/// Its brokers, with one of each rack first.
+pub(super) fn across_racks(view: &MetadataResponse) -> Vec<BrokerId> {
+    let (mut brokers, mut racks) = (Vec::from_iter(&view.brokers), BTreeSet::new());
+    brokers.sort_by_cached_key(|it| !racks.insert(&it.rack));
+    brokers.into_iter().map(|it| it.node_id).collect()
 }
 
 /// Each topic once, as the list that is furthest has it.
