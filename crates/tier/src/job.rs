@@ -79,8 +79,7 @@ pub(crate) enum Work {
         time: Option<i64>,
     },
     /// Lists these offsets, which lie between a tier and its log, and reads the objects there that were never checked.
-    /// Those are this timeline's, and an ancestor's that end by the last offset.
-    ListGap(History, Range<Offset>, Offset),
+    ListGap(History, Range<Offset>),
     Index(Box<Name>),
     /// Neighbours, without the batches that end after the offset.
     Blocks(Box<Name>, Vec<Block>, Offset),
@@ -234,9 +233,7 @@ impl Place<'_> {
             Work::List { history, after, before, time } => {
                 return self.doubting(|| self.search(&history, after, before, time).map(Outcome::Listing));
             }
-            Work::ListGap(history, gap, until) => {
-                return self.doubting(|| self.list_gap(&history, &gap, until));
-            }
+            Work::ListGap(history, gap) => return self.doubting(|| self.list_gap(&history, &gap)),
             Work::Index(name) => return self.doubting(|| self.read_index(&name)),
             Work::Blocks(name, blocks, until) => {
                 return self.doubting(|| self.read_blocks(&name, &blocks, until));
@@ -406,20 +403,11 @@ impl Place<'_> {
     }
 
     /// An object of this timeline that the metadata lacks has not been forgotten: its upload was never recorded.
-    ///
-    /// Nor has one that the metadata has announced, if the log has not been trimmed since the topic was tiered.
-    fn list_gap(
-        &self,
-        history: &History,
-        gap: &Range<Offset>,
-        unchecked_until: Offset,
-    ) -> Result<Outcome, Failure> {
+    fn list_gap(&self, history: &History, gap: &Range<Offset>) -> Result<Outcome, Failure> {
         let mut page = self.list(history, gap.start, PAGE.get())?;
         let current = self.access.ownership.current();
-        let is_unchecked = |it: &Listed| {
-            Some(it.name.timeline) == current || !it.is_unknown && it.name.end <= unchecked_until
-        };
-        for it in page.objects.iter().filter(|it| is_unchecked(it) && it.name.base < gap.end) {
+        for it in page.objects.iter().filter(|it| Some(it.name.timeline) == current && it.name.base < gap.end)
+        {
             if !it.has_its_size || self.first_flaw(&it.name, it.name.base..it.name.end)?.is_some() {
                 page.garbled.push(it.name);
             }

@@ -134,11 +134,7 @@ impl Led {
     fn next_listing(&mut self, log: &Log, lanes: &Lanes) -> Option<(Purpose, Work)> {
         let history = self.history(log);
         if self.has_gap(log) && !matches!(self.survey, Survey::Looking(_)) {
-            let unchecked_until = if log.is_newly_tiered() { self.announced.until } else { 0 };
-            Some((
-                Purpose::Gap(log.start()),
-                Work::ListGap(history, self.wanted.end..log.start(), unchecked_until),
-            ))
+            Some((Purpose::Gap(log.start()), Work::ListGap(history, self.wanted.end..log.start())))
         } else if !self.survey.is_at_rest() {
             Some((Purpose::Survey, self.survey.work(self.memory(log))?))
         } else if let Some(from) = self.offset_to_count_from(log).filter(|_| !self.needs_sweep()) {
