@@ -3,7 +3,7 @@
 Each has a file that tells how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. A bug's kind is (A) lost data, (B) a wrong answer,
 (C) a crash or hang, (D) a security hole, or (E) another broken promise. What is left of each is under [Known issues](../../docs/known-issues.md).
 
-## Fixed (864)
+## Fixed (865)
 
 - **Lost data:** [a-seed-outvotes-a-survivor](a-seed-outvotes-a-survivor.md), [abandoned-request](abandoned-request.md),
   [another-kafka-brokers-retention-empties-the-copy](another-kafka-brokers-retention-empties-the-copy.md),
@@ -168,8 +168,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [torn-backup-takes-the-place-of-the-whole-one](torn-backup-takes-the-place-of-the-whole-one.md), [trimmed-log-is-not-heard](trimmed-log-is-not-heard.md),
   [twin-unseats-live-broker](twin-unseats-live-broker.md), [twins-of-every-replica-free-a-name](twins-of-every-replica-free-a-name.md),
   [two-flipped-bits](two-flipped-bits.md), [two-histories-one-epoch](two-histories-one-epoch.md), [two-old-disks-outvote](two-old-disks-outvote.md),
-  [undated-beside-old](undated-beside-old.md), [unlisted-topic-passes-for-deleted](unlisted-topic-passes-for-deleted.md),
-  [uploaded-records-are-given-up](uploaded-records-are-given-up.md),
+  [two-stale-brokers-of-kafka-mislead-a-mirror](two-stale-brokers-of-kafka-mislead-a-mirror.md), [undated-beside-old](undated-beside-old.md),
+  [unlisted-topic-passes-for-deleted](unlisted-topic-passes-for-deleted.md), [uploaded-records-are-given-up](uploaded-records-are-given-up.md),
   [user-who-may-not-read-a-queue-has-its-records-given-up](user-who-may-not-read-a-queue-has-its-records-given-up.md),
   [waiting-dead-letters-are-dropped](waiting-dead-letters-are-dropped.md), [wide-split-sends-still-lose-records](wide-split-sends-still-lose-records.md),
   [yield-to-a-blank-copy](yield-to-a-blank-copy.md), [zero-hours-empty-topics-amid-an-upgrade](zero-hours-empty-topics-amid-an-upgrade.md),
@@ -580,9 +580,10 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [slow-crowd-stalls-a-quick-producer](slow-crowd-stalls-a-quick-producer.md), [sometimes-in-time](sometimes-in-time.md),
   [starved-failover-is-late](starved-failover-is-late.md), [unlisted-client-waits](unlisted-client-waits.md).
 
-## Tried without success (8)
+## Tried without success (9)
 
-- **Wrong answers:** [abandoned-commit](abandoned-commit.md), [renamed-sarama-passes-for-kafkajs](renamed-sarama-passes-for-kafkajs.md).
+- **Wrong answers:** [abandoned-commit](abandoned-commit.md), [garbled-upload-passes-for-a-rotten-object](garbled-upload-passes-for-a-rotten-object.md),
+  [renamed-sarama-passes-for-kafkajs](renamed-sarama-passes-for-kafkajs.md).
 - **Crashes and hangs:** [concurrent-kafkajs-is-refused-for-good](concurrent-kafkajs-is-refused-for-good.md),
   [consumer-stands-still-after-a-whole-restart](consumer-stands-still-after-a-whole-restart.md),
   [new-leader-forgets-a-shortened-retention](new-leader-forgets-a-shortened-retention.md), [only-the-last-broker-is-listed](only-the-last-broker-is-listed.md).
@@ -595,7 +596,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [refused-voter-cannot-stand-in](refused-voter-cannot-stand-in.md), [two-of-three-return-in-vain](two-of-three-return-in-vain.md),
   [wiped-plus-dead-stops](wiped-plus-dead-stops.md).
 
-## There was no time for these (65)
+## There was no time for these (64)
 
 - **Lost data:** [clone-with-its-memory-is-the-original](clone-with-its-memory-is-the-original.md),
   [given-up-change-undoes-a-later-one](given-up-change-undoes-a-later-one.md),
@@ -608,9 +609,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [voters-go-back-beside-one-dead-machine](voters-go-back-beside-one-dead-machine.md).
 - **Wrong answers:** [can-stop-page-says-yes-after-another-broker-has-stopped](can-stop-page-says-yes-after-another-broker-has-stopped.md),
   [deleted-topic-rewinds-groups-of-later-topics](deleted-topic-rewinds-groups-of-later-topics.md),
-  [forced-leader-commits-an-aborted-record](forced-leader-commits-an-aborted-record.md),
-  [garbled-upload-passes-for-a-rotten-object](garbled-upload-passes-for-a-rotten-object.md),
-  [history-lost-before-version-12](history-lost-before-version-12.md),
+  [forced-leader-commits-an-aborted-record](forced-leader-commits-an-aborted-record.md), [history-lost-before-version-12](history-lost-before-version-12.md),
   [kafka-python-describes-a-topic-without-its-configs](kafka-python-describes-a-topic-without-its-configs.md),
   [kafka-python-lists-no-groups-of-a-broker-that-is-back](kafka-python-lists-no-groups-of-a-broker-that-is-back.md),
   [librdkafka-lists-some-groups-without-an-error](librdkafka-lists-some-groups-without-an-error.md), [new-epoch-stores-twice](new-epoch-stores-twice.md),
@@ -654,7 +653,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
 ## No test shows these yet (35)
 
 - **Lost data:** [backup-of-the-last-second-passes-for-a-move](backup-of-the-last-second-passes-for-a-move.md),
-  [two-stale-brokers-of-kafka-mislead-a-mirror](two-stale-brokers-of-kafka-mislead-a-mirror.md).
+  [stale-majority-on-zookeeper-misleads-a-mirror](stale-majority-on-zookeeper-misleads-a-mirror.md).
 - **Wrong answers:** [apply-leaves-a-quota-of-a-literal-star](apply-leaves-a-quota-of-a-literal-star.md),
   [consume-passes-a-deleted-offset-in-silence](consume-passes-a-deleted-offset-in-silence.md),
   [deposed-leader-tells-idle-fetches-of-no-change](deposed-leader-tells-idle-fetches-of-no-change.md),

@@ -1,6 +1,6 @@
 # garbled-upload-passes-for-a-rotten-object
 
-**Status:** open, no time. **Kind:** B.
+**Status:** open, tried. **Kind:** B.
 
 **Feature:** tiering. **Title:** A garbled upload of expired records stops readers.
 
@@ -17,3 +17,8 @@
 The object is kept in both. The leader does not try to tell the rollbacks that forget the tiering from those that forget only the upload, and the test plays one of the latter.
 
 **Why it is open again.** 0.5.0 called this a limit. An independent check of 0.5.0 found that no attempt shows it: where two histories look the same, a broker can still refuse, wait or keep the data. Let the leader tell the two histories apart by what it has deleted.
+
+**What was tried.** The commit "Try telling a garbled upload by the log's start" passes over a corrupt object that the metadata has announced, if the leader's log still begins where it did when the topic was tiered. The test still fails.
+The leader has taken its start from a follower after the tiering, and a session does not say whether that follower has deleted or trimmed. The announcement alone would pass the test, but not a rollback to between an announcement and its upload, where the rotten object would be dropped without an alarm.
+
+**A fix to try.** Let a follower say in its session that it is newly tiered, and the leader log that with the start that it takes over.

@@ -17,3 +17,6 @@
 While the log is still shorter than such a commit, it is taken back to the copied end. A gap in the offsets would end this limit, and [was turned down](../mirror-terms.md).
 
 **Why it is open again.** 0.5.0 called this a limit. An independent check of 0.5.0 found that no attempt shows it: where two histories look the same, a broker can still refuse, wait or keep the data. Refuse a group's jump over the copied end until one of its clients has fetched across it. What a broker does today is held by `an_old_place_without_its_epoch_passes_once_the_log_has_regrown`.
+
+**That would not do.** In the case, the old consumer's own library fetches across the copied end. With the broker killed just before its commit, it had the new offsets 100 to 199 in its buffer.
+So even its fetches are those of a consumer that has read up to 150. What is left to try is the gap in the offsets, or to refuse every such commit, which would stop for good the clients that send no epochs.

@@ -23,4 +23,4 @@ That request had been turned down, since a broker that is cut off takes a minute
 
 **The cost.** A list of Kafka's topics takes one more round trip. While Kafka has no controller, no cut comes unless every broker answers, and then each look takes 2 s. On ZooKeeper every broker is asked, and a silent one costs those 2 s.
 
-**What it does not cover.** On ZooKeeper, a mirror that reaches only a majority which is cut off can still get old lists and commits. So can one whose two brokers have both regained their controller within the same moment. Neither was run.
+**What remains.** [Brokers that cannot show that they are current](stale-majority-on-zookeeper-misleads-a-mirror.md).
