@@ -8,17 +8,27 @@ import time
 
 from confluent_kafka import Producer
 from confluent_kafka.admin import AdminClient
+from shoal_rig.shell import until
 from support.kafka import KAFKA, PROPERTIES
 from support.paths import TARGET
-from support.rig import FAULT, case
+from support.rig import FAULT, case, host
 from support.sites import OF_KAFKA, await_cut, make, unless_copied_once
 from support.standbys import force, mirror, site
 
 
+def java_of(version):
+    assert os.path.isdir(jars := f"{TARGET}/kafka-{version}"), "run `cargo xtask fetch` first"
+    return ["java", "-Xmx600m", "-XX:-UsePerfData", "-XX:TieredStopAtLevel=1", "-cp", f"{jars}/*"]
+
+
+def format_3(version, file, log):
+    words = ["kafka.tools.StorageTool", "format", "-t", "casescasescasescasesca", "-c", file]
+    subprocess.run([*java_of(version), *words], stdout=log, stderr=log, check=True)
+
+
 def start_kafka_3(cluster, version, has_zookeeper, more=""):
     """One broker, with ten records in each of the topics a, b and c. Gives its process."""
-    assert os.path.isdir(jars := f"{TARGET}/kafka-{version}"), "run `cargo xtask fetch` first"
-    java = ["java", "-Xmx600m", "-XX:-UsePerfData", "-XX:TieredStopAtLevel=1", "-cp", f"{jars}/*"]
+    java = java_of(version)
     file, log = cluster.folder / "kafka.properties", open(cluster.folder / "kafka.log", "w")
     common = f"\nadvertised.listeners=PLAINTEXT://{OF_KAFKA}\nlog.dirs={cluster.folder}/kafka\n{more}\n"
     if has_zookeeper:
@@ -28,8 +38,7 @@ def start_kafka_3(cluster, version, has_zookeeper, more=""):
         file.write_text(f"{kept}listeners=PLAINTEXT://{OF_KAFKA}\nzookeeper.connect=127.0.0.1:2181{common}")
     else:
         file.write_text(f"{PROPERTIES}listener.security.protocol.map=PLAINTEXT:PLAINTEXT,CONTROLLER:PLAINTEXT{common}")
-        words = ["kafka.tools.StorageTool", "format", "-t", "casescasescasescasesca", "-c", file]
-        subprocess.run([*java, *words], stdout=log, stderr=log, check=True)
+        format_3(version, file, log)
     broker = subprocess.Popen([*java, "kafka.Kafka", file], stdout=log, stderr=log)
     (admin := AdminClient(KAFKA)).list_topics(timeout=90)
     make(admin, ["a", "b", "c"])
@@ -83,3 +92,30 @@ def copy_of_kafka_3_0_joins_two_topics(cluster):
         "new" in found
         and f"the copy has {found.count('confirmed')} records of the deleted topic, and then {found.count('new')} of the new one"
     )
+
+
+def copy_from_two_brokers(cluster, version, has_zookeeper):
+    """Only among several brokers does the mirror ask which of them are current."""
+    start_kafka_3(cluster, version, has_zookeeper)
+    file, log = cluster.folder / "second.properties", open(cluster.folder / "second.log", "w")
+    own = "broker.id=2" if has_zookeeper else "process.roles=broker\nnode.id=2"
+    listeners = f"listeners=PLAINTEXT://{host(8)}:9092"
+    lines = (cluster.folder / "kafka.properties").read_text(), own, listeners, f"advertised.{listeners}"
+    file.write_text("\n".join(lines) + f"\nlog.dirs={cluster.folder}/second\n")
+    has_zookeeper or format_3(version, file, log)
+    subprocess.Popen([*java_of(version), "kafka.Kafka", file], stdout=log, stderr=log)
+    admin = AdminClient(KAFKA)
+    assert until(90, lambda: len(admin.list_topics(timeout=30).brokers) == 2), "the second broker does not join"
+    return unless_copied_once(site(cluster, 1), OF_KAFKA)
+
+
+@case
+def two_brokers_of_early_kraft_are_mirrored(cluster):
+    """Kafka 3.0 has two brokers, of which one is the controller."""
+    return copy_from_two_brokers(cluster, "3.0.2", False)
+
+
+@case
+def two_brokers_on_zookeeper_are_mirrored(cluster):
+    """Kafka 3.9 has two brokers, and neither takes DescribeQuorum."""
+    return copy_from_two_brokers(cluster, "3.9.1", True)

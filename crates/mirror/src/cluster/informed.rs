@@ -45,7 +45,7 @@ struct Roll {
     asked: usize,
     views: Vec<(BrokerId, MetadataResponse)>,
     in_touch: BTreeSet<BrokerId>,
-    cannot_tell: bool,
+    cannot_tell: BTreeSet<BrokerId>,
 }
 
 fn listed(view: &MetadataResponse) -> BTreeSet<BrokerId> {
@@ -57,21 +57,26 @@ impl Roll {
         match word {
             Word::Lists(view) => self.views.push((broker, view)),
             Word::ReachesController => _ = self.in_touch.insert(broker),
-            Word::CannotTell => self.cannot_tell = true,
+            Word::CannotTell => _ = self.cannot_tell.insert(broker),
         }
     }
 
     /// If all have answered and in the end none has reached a controller, then none knows better than the others.
     fn informed(&self, is_over: bool) -> (Informed, Option<&MetadataResponse>) {
         let heard = self.views.len();
-        let counts_all = self.in_touch.is_empty()
-            && is_over
-            && (heard == self.asked || self.cannot_tell && 2 * heard > self.asked);
-        let counted = self.views.iter().filter(|(id, _)| counts_all || self.in_touch.contains(id));
+        let is_enough = heard == self.asked || !self.cannot_tell.is_empty() && 2 * heard > self.asked;
+        // In Kafka 3.0 only some brokers can tell. Another may second one of those.
+        let counts = |id: &BrokerId| match self.in_touch.is_empty() {
+            true => is_over && is_enough,
+            false => self.in_touch.contains(id) || self.cannot_tell.contains(id),
+        };
+        let counted = self.views.iter().filter(|(id, _)| counts(id));
         let counted = BTreeMap::from_iter(counted.map(|(id, view)| (*id, (listed(view), view))));
-        let is_listed =
-            |id: &BrokerId| counted.contains_key(id) && counted.values().all(|it| it.0.contains(id));
-        let witnesses = Vec::from_iter(self.views.iter().map(|it| it.0).filter(is_listed).take(2));
+        let is_listed = |id: &BrokerId| counted.values().all(|it| it.0.contains(id));
+        let mut witnesses = Vec::from_iter(counted.keys().copied().filter(is_listed));
+        witnesses.sort_by_key(|it| !self.in_touch.contains(it));
+        let is_led = self.in_touch.is_empty() || witnesses.iter().any(|it| self.in_touch.contains(it));
+        witnesses.truncate(if is_led { 2 } else { 0 });
         let brokers = witnesses.iter().flat_map(|id| &counted[id].0).copied().collect();
         // Even one that does not count may know of brokers that do.
         let view = witnesses.last().map(|id| counted[id].1).or(self
@@ -217,11 +222,17 @@ mod tests {
             Word::Lists(MetadataResponse::default().with_brokers(brokers.collect()))
         };
         for (asked, word) in [(3, Word::ReachesController), (4, Word::CannotTell)] {
-            let mut roll = Roll { asked, cannot_tell: asked == 4, ..Roll::default() };
+            let mut roll = Roll { asked, ..Roll::default() };
+            roll.cannot_tell.extend([BrokerId(2), BrokerId(3)].into_iter().filter(|_| asked == 4));
             [2, 3].into_iter().for_each(|id| roll.hear(id.into(), lists(&[1, 2, 3, 4][..asked])));
             assert!(!roll.informed(true).0.is_borne_out());
             [lists(&[1]), word].into_iter().for_each(|word| roll.hear(1.into(), word));
             assert_eq!(roll.informed(true).0.witnesses, [1]);
         }
+
+        let mut roll = Roll { asked: 2, ..Roll::default() };
+        [lists(&[1, 2]), Word::CannotTell].into_iter().for_each(|word| roll.hear(1.into(), word));
+        [lists(&[1, 2]), Word::ReachesController].into_iter().for_each(|word| roll.hear(2.into(), word));
+        assert_eq!(roll.informed(false).0.witnesses, [2, 1]);
     }
 }
