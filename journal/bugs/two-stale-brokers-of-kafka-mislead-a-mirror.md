@@ -19,7 +19,9 @@ That request had been turned down, since a broker that is cut off takes a minute
 | A majority of the brokers | Two of three can be the stale ones. It is kept for ZooKeeper, which has nothing better. |
 | **Reach the controller** | Chosen |
 
-**The tests.** The case of this name, and `two_brokers_that_list_each_other_are_no_witnesses`.
+**What failed.** The first fix demanded that proof of both brokers, and so refused a healthy Kafka 3.0, whose controller's own broker does not take the request. No case had Kafka 3 with two brokers. One that cannot tell may now second one that can.
+
+**The tests.** The case of this name, `two-brokers-of-early-kraft-are-mirrored`, `two-brokers-on-zookeeper-are-mirrored`, and `two_brokers_that_list_each_other_are_no_witnesses`.
 
 **The cost.** A list of Kafka's topics takes one more round trip. While Kafka has no controller, no cut comes unless every broker answers, and then each look takes 2 s. On ZooKeeper every broker is asked, and a silent one costs those 2 s.
 
