@@ -168,8 +168,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [torn-backup-takes-the-place-of-the-whole-one](torn-backup-takes-the-place-of-the-whole-one.md), [trimmed-log-is-not-heard](trimmed-log-is-not-heard.md),
   [twin-unseats-live-broker](twin-unseats-live-broker.md), [twins-of-every-replica-free-a-name](twins-of-every-replica-free-a-name.md),
   [two-flipped-bits](two-flipped-bits.md), [two-histories-one-epoch](two-histories-one-epoch.md), [two-old-disks-outvote](two-old-disks-outvote.md),
-  [undated-beside-old](undated-beside-old.md), [unlisted-topic-passes-for-deleted](unlisted-topic-passes-for-deleted.md),
-  [uploaded-records-are-given-up](uploaded-records-are-given-up.md),
+  [two-stale-brokers-of-kafka-mislead-a-mirror](two-stale-brokers-of-kafka-mislead-a-mirror.md), [undated-beside-old](undated-beside-old.md),
+  [unlisted-topic-passes-for-deleted](unlisted-topic-passes-for-deleted.md), [uploaded-records-are-given-up](uploaded-records-are-given-up.md),
   [user-who-may-not-read-a-queue-has-its-records-given-up](user-who-may-not-read-a-queue-has-its-records-given-up.md),
   [waiting-dead-letters-are-dropped](waiting-dead-letters-are-dropped.md), [wide-split-sends-still-lose-records](wide-split-sends-still-lose-records.md),
   [yield-to-a-blank-copy](yield-to-a-blank-copy.md), [zero-hours-empty-topics-amid-an-upgrade](zero-hours-empty-topics-amid-an-upgrade.md),
@@ -595,9 +595,10 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [slow-crowd-stalls-a-quick-producer](slow-crowd-stalls-a-quick-producer.md), [sometimes-in-time](sometimes-in-time.md),
   [starved-failover-is-late](starved-failover-is-late.md), [unlisted-client-waits](unlisted-client-waits.md).
 
-## Tried without success (8)
+## Tried without success (9)
 
-- **Wrong answers:** [abandoned-commit](abandoned-commit.md), [renamed-sarama-passes-for-kafkajs](renamed-sarama-passes-for-kafkajs.md).
+- **Wrong answers:** [abandoned-commit](abandoned-commit.md), [garbled-upload-passes-for-a-rotten-object](garbled-upload-passes-for-a-rotten-object.md),
+  [renamed-sarama-passes-for-kafkajs](renamed-sarama-passes-for-kafkajs.md).
 - **Crashes and hangs:** [concurrent-kafkajs-is-refused-for-good](concurrent-kafkajs-is-refused-for-good.md),
   [consumer-stands-still-after-a-whole-restart](consumer-stands-still-after-a-whole-restart.md),
   [new-leader-forgets-a-shortened-retention](new-leader-forgets-a-shortened-retention.md), [only-the-last-broker-is-listed](only-the-last-broker-is-listed.md).
@@ -661,7 +662,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
 ## No test shows these yet (35)
 
 - **Lost data:** [backup-of-the-last-second-passes-for-a-move](backup-of-the-last-second-passes-for-a-move.md),
-  [two-stale-brokers-of-kafka-mislead-a-mirror](two-stale-brokers-of-kafka-mislead-a-mirror.md).
+  [stale-majority-on-zookeeper-misleads-a-mirror](stale-majority-on-zookeeper-misleads-a-mirror.md).
 - **Wrong answers:** [demoted-gateway-delivers-a-record-twice](demoted-gateway-delivers-a-record-twice.md),
   [deposed-leader-tells-idle-fetches-of-no-change](deposed-leader-tells-idle-fetches-of-no-change.md),
   [healthy-while-nothing-commits](healthy-while-nothing-commits.md), [idle-librdkafka-undoes-a-later-commit](idle-librdkafka-undoes-a-later-commit.md),
