@@ -25,4 +25,10 @@ Three brokers on five shared cores, with 12,000 logs and 4,000 records of 1.5 KB
 | Before | 314, 272, 270 | 135, 129, 118 | 2.6, 2.9, 2.4 | 22, 15, 20 | 86, 37, 77 |
 | On trial | 190, 209, 213 | 8, 6, 10 | 0.9, 0.9, 0.9 | 13, 14, 16 | 224, 74, 95 |
 
-The third figures are from other minutes. A load that needs between 0.9 and 1.2 cores pays for each failed trial with about a tenth of a second on a full thread.
+The third figures are from other minutes. **The p99 is no better, and perhaps worse:** single calls stalled for up to 46 ms there. A load that needs between 0.9 and 1.2 cores pays for each failed trial with about a tenth of a second on a full thread.
+**That was not timed:** the machine was too crowded to hold a broker at that load. Nor was the guard run, which needs a quiet one.
+
+## One of the bursts
+
+Each second, every decider but the first added up what an erasure would copy, over all its logs in one poll, and copied a batch out of each on the way. The sweep now does that as it goes, 512 logs at a time.
+In 14 s of three brokers with 12,000 logs, a profile had 354 ms of such polls, each of 6 to 14 ms, and now has 7. Passes of 6 to 9 ms remain, for shared files and for the size of the logs.
