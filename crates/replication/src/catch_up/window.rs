@@ -1,8 +1,8 @@
 //! How much old data may be on its way to one follower.
 //!
 //! It doubles with each round trip until answers come later than they did, which shows that a queue has formed somewhere.
-//! So it fills a long line or a slow sync, and does not bury a thin line. But live writes make queues too, so it does not yield
-//! while followers [lose ground](super::pace::Pace::loses_ground).
+//! So it fills a long line or a slow sync, and does not bury a thin line. But live writes make queues too, so it allows for the
+//! [`Background`].
 
 use std::time::Duration;
 
@@ -12,6 +12,23 @@ use shoal_base::{Threshold, mark, threshold};
 pub const RANGE_BYTES: Threshold<usize> = threshold!("replication: bytes of a range", 1 << 20, 256);
 const LONGEST_QUEUE: Duration = Duration::from_millis(75);
 const LONGEST_QUEUE_IF_LOSING_GROUND: Duration = Duration::from_millis(750);
+
+/// What a window must not take for a queue of its own.
+#[derive(Clone, Copy, Default)]
+pub struct Background {
+    /// How long writes waited before any catching up began. On a congested network, the quickest answer is a rare one.
+    pub usual_wait: Duration,
+    /// Followers get so little, beside what they miss meanwhile, that they would hardly ever catch up.
+    pub loses_ground: bool,
+}
+
+impl Background {
+    fn longest_answer(self, quickest: Duration) -> Duration {
+        let queue = if self.loses_ground { LONGEST_QUEUE_IF_LOSING_GROUND } else { LONGEST_QUEUE };
+        let usual = self.usual_wait.min(LONGEST_QUEUE_IF_LOSING_GROUND);
+        (quickest + queue).max(usual + LONGEST_QUEUE.max(usual / 2))
+    }
+}
 
 #[derive(Default)]
 pub struct Window {
@@ -31,12 +48,14 @@ impl Window {
     }
 
     /// So much has been confirmed, so long after it was sent.
-    pub fn confirm(&mut self, size: usize, took: Duration, most_growth: usize, loses_ground: bool) {
+    pub fn confirm(&mut self, size: usize, took: Duration, most_growth: usize, background: Background) {
         let quickest = *self.quickest.insert(self.quickest.map_or(took, |it| it.min(took)));
-        if took > quickest + if loses_ground { LONGEST_QUEUE_IF_LOSING_GROUND } else { LONGEST_QUEUE } {
+        if took > background.longest_answer(quickest) {
             mark!("replication: a window of catching up shrinks", if self.growth > 0);
+            // It may have been the pace that kept the flight small.
+            self.growth = self.growth.min(self.in_flight);
             self.growth = self.growth.saturating_sub(size.div_ceil(2));
-        } else if self.growth < 4 * self.in_flight {
+        } else if self.growth < 2 * self.in_flight {
             self.growth = (self.growth + size).min(most_growth);
         }
         self.in_flight -= size;
@@ -56,7 +75,7 @@ mod tests {
         for now in 0..10_000 {
             while let Some((sent, _)) = flight.pop_front_if(|(_, answered)| *answered <= now) {
                 (crossed, took) = (crossed + 1, now - sent);
-                window.confirm(100, Duration::from_millis(took), usize::MAX, false);
+                window.confirm(100, Duration::from_millis(took), usize::MAX, Background::default());
             }
             while window.has_room(100) {
                 (window.in_flight, free_at) = (window.in_flight + 100, now.max(free_at) + ms_a_piece);
@@ -64,6 +83,33 @@ mod tests {
             }
         }
         (crossed, took)
+    }
+
+    /// Confirms so many pieces, each after this long, while a flight of up to `most` is kept up.
+    fn answer(window: &mut Window, pieces: usize, took_ms: u64, most: usize, background: Background) {
+        for _ in 0..pieces {
+            window.in_flight = window.size(100).min(most);
+            window.confirm(100, Duration::from_millis(took_ms), usize::MAX, background);
+        }
+    }
+
+    #[test]
+    fn a_late_answer_holds_back_a_flight_that_was_smaller_than_the_window() {
+        let mut window = Window::default();
+        answer(&mut window, 100, 50, 1000, Background::default());
+        answer(&mut window, 4, 200, 1000, Background::default());
+        assert!(window.size(100) <= 1000, "{}", window.size(100));
+    }
+
+    #[test]
+    fn it_grows_on_a_congested_network_although_one_answer_was_quick() {
+        let background = Background { usual_wait: Duration::from_millis(200), loses_ground: false };
+        let mut window = Window::default();
+        answer(&mut window, 1, 10, usize::MAX, background);
+        answer(&mut window, 50, 250, usize::MAX, background);
+        assert!(window.size(100) > 5000);
+        answer(&mut window, 200, 350, usize::MAX, background);
+        assert_eq!(window.size(100), 100);
     }
 
     #[test]
