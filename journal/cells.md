@@ -75,12 +75,14 @@ The controller alone, with 300 brokers and 400 topics of 100 (`what_a_placement_
 - There are nearly twice the copysets, so three brokers that fail at once, in three racks, are nearly twice as likely to share a partition.
 - Fewer peers cost little in a failure: a dead broker's heir gains 10% with 12, where it gains 7% with 20. But we could show no gain in packets on 18 brokers, so the default stays.
 - **Three leaders on a broker** halve a producer's connections, and in two runs the calm write took a quarter of 0.5.0's. But a hot topic then doubles its brokers' load for over half a minute.
-  That commit also leaves gaps at full size, which are closed by scattering copies over 102 peers. It would need its own way of dealing first.
+  That commit also leaves gaps at full size, which are closed by scattering copies over 102 peers. `57a4a374e` deals whole rows instead. It puts the last 240 topics on 33 brokers each, with 20 to 55 peers and 21 strange followers.
+  A topic with a tenth of the load then gives 2.07, 2.07 for 36 s, and Zipf's law 2.81, 2.84 for 48 s. It has not run on real processes.
 
 ## Wrong guesses, and what is left
 
-- We expected stale metadata and refusals by new leaders to matter. In every rehearsal, the last broker had its new leaders before the first agent closed anything, so we hold no request back.
+- We expected stale metadata and refusals by new leaders to matter. In each of these runs, the last broker had its new leaders before the median agent closed anything, so we hold no request back.
   Metadata's answers were already encoded once, and we did not time accepting by itself.
 - `shoal bench` opens a new connection to ask for metadata, and tries dead brokers in their turn. That is the 0.68 s above. Java asks over a connection that it has.
-- No stock client was timed on a cluster large enough for cells.
+- No stock client was timed on a cluster large enough for cells, or on a congested network. On nine brokers and a quick one (`lab/yardstick/clients agent`), where neither change applies, nothing was gained.
+  In five turns on the shared machine, Java's slowest producer waited 0.4, 0.8, 0.4, 0.7 and 0.4 s, against 0.3, 0.4, 0.4, 0.4 and 0.4 with 0.5.0. librdkafka's waited 1.9, 0.9, 0.8, 0.5 and 0.4 s, against 1.8, 0.4, 0.4, 0.5 and 1.2.
 - Topics that exist stay where they are, and repair and balancing know nothing of cells.

@@ -25,10 +25,10 @@ Seconds from the loss until the fence is committed, in `how_soon_a_rack_is_fence
 
 | Brokers | Before | A share of the spike | And stragglers are ignored | And the quickest round trip |
 |--:|--:|--:|--:|--:|
-| 9 | 2.52, 3.26 | 2.00, 3.12 | 1.97, 2.51 | @9 |
-| 30 | 2.75, 4.20 | 1.20, 2.59 | 1.10, 1.98 | @30 |
-| 60 | 2.74, 3.67 | 1.73, 4.35 | 1.17, 2.40 | @60 |
-| 150 | 3.23, 4.44 | 2.26, 3.67 | 1.18, 2.18 | @150 |
+| 9 | 2.52, 3.26 | 2.00, 3.12 | 1.97, 2.51 | 1.97, 2.51 |
+| 30 | 2.75, 4.20 | 1.20, 2.59 | 1.10, 1.98 | 1.25, 2.46 |
+| 60 | 2.74, 3.67 | 1.73, 4.35 | 1.17, 2.40 | 1.25, 1.91 |
+| 150 | 3.23, 4.44 | 2.26, 3.67 | 1.18, 2.18 | 0.87, 2.12 |
 
 - **We expected larger racks to be quicker, and at first they were slower.** The more machines die, the later the last of their delayed pongs arrives. Each began the wait anew, counted as a lull, and raised the mean.
   A silent rack's pong is now ignored if it had answered a later ping before.
@@ -39,13 +39,13 @@ With it, in three later runs, it took 1.56, 1.03 and 0.99 s. The first of those 
 
 ## What it costs
 
-`how_often_a_long_tail_is_taken_for_a_loss` runs 90 s of that weather with 40 seeds for each size. Where each machine has its own delays, no run of any build fenced anybody or held an election.
+`how_often_a_long_tail_is_taken_for_a_loss` runs 90 s of that weather with 40 seeds for each size. Where each machine has its own delays, no run with 6, 9 or 15 brokers fenced anybody or held an election, on any build.
 Where a whole rack shares them, and they begin out of a steady network, a first spike of most of a second looks like a loss to every build:
 
 | Of 120 runs with 6, 9 and 15 brokers | Before | Without the condition on lulls | With it | And the quickest round trip |
 |---|--:|--:|--:|--:|
-| A living rack is fenced | 6 | 13 | 10 | @f |
-| Elections | 1 | 6 | 2 | @e |
+| A living rack is fenced | 6 | 13 | 10 | 5 in the first 80 |
+| Elections | 1 | 6 | 2 | 0 in the first 80 |
 
 So that may have become more frequent, though these counts cannot tell. Probes now begin sooner, and their lateness used to lengthen the wait.
 
