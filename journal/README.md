@@ -59,6 +59,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [cost-of-the-later-fixes](cost-of-the-later-fixes.md): what the fixes after 0.3.0 cost, on three loads.
 - [default-bounds](default-bounds.md): each default bound beside the brief's size, and the three that have no room.
 - [producer-budget](producer-budget.md): forgetting producers without storing a retry twice, and what else grows.
+- [forgotten-producers](forgotten-producers.md): how a forgotten producer shows that its batch overtakes none, if it cannot bear a refusal.
 - [full-disks](full-disks.md): keeping the room that it takes to make room.
 - [compaction](compaction.md): in slices, beside the old segments, and in one copy however many keys there are.
 - [generations](generations.md): giving records up begins a generation, so that compacted copies keep the same holes.

@@ -10,6 +10,6 @@ With single records and twelve partitions, two sends of three failed. Nothing el
 **The cause.** Since [the fix for quiet producers](quiet-producer-loses-confirmed-records.md), a partition that has forgotten a producer refuses its next batch once, and waits for it to come again.
 The retry of KafkaJS [runs the partitioner anew, and leaves out the brokers that have answered](keyless-kafkajs-loses-records.md). That used to take a broken connection. A single record goes to another partition in each retry, and is refused there too.
 
-**The fix.** A forgotten producer whose requests look like those of KafkaJS begins at once, as in 0.5.0. So it lacks the guard against a later batch that overtakes a refused one. It judges each batch by its own answer, and so confirms none in error.
+**The fix.** A forgotten producer whose requests look like those of KafkaJS begins at once, [unless its connection has brought an earlier batch](../forgotten-producers.md) that was not confirmed. The first fix [covered only its seed connection](quiet-kafkajs-loses-records-before-the-raise.md).
 
 **The tests.** `quiet-kafkajs-loses-confirmed-records` and `quiet-kafkajs-fails-its-sends`.

@@ -1,21 +1,18 @@
 # quiet-kafkajs-loses-records-before-the-raise
 
-**Status:** open, no time. **Kind:** A.
-
-**Feature:** producing. **Title:** A quiet KafkaJS loses confirmed records until the cluster's version is raised.
-
-**What is left:** An idempotent KafkaJS that was silent for a day or two loses confirmed records without keys, until the cluster's version is 13. After that it still stores some twice, if one broker leads their whole topic. Give them keys or partitions.
-
-**Met:** in one fault.
-
-**Test:** `quiet-kafkajs-loses-records-before-the-raise`, `quiet-kafkajs-stores-twice-at-one-leader`.
+**Status:** fixed. **Kind:** A.
 
 **Found by:** an independent check of 0.6.0's fixes.
 
 **How it showed.** It is the history of [quiet-kafkajs-loses-confirmed-records](quiet-kafkajs-loses-confirmed-records.md), on brokers that were upgraded from 0.5.0. Of 420 confirmed records, 15 to 23 were in no log and 27 to 32 were there twice, in four runs.
 At version 13 with one leader, 60 were there twice. Both hold after 20 hours of silence, and on 0.5.0. That breaks P2 and P12.
 
-**The cause.** `ClientProfile::may_reroute_retries` takes a connection for KafkaJS's only if it has asked for the versions, and KafkaJS asks only its seed. So every other broker still refuses a forgotten producer's first batch.
-A gateway repeats that batch itself, which hides this wherever a tunnel is used.
+**The cause.** `ClientProfile::may_reroute_retries` took a connection for KafkaJS's only if it had asked for the versions, and KafkaJS asks only its seed. So every other broker still refused a forgotten producer's first batch.
+A gateway repeats that batch itself, which hid this wherever a tunnel is used.
 
-**A fix to try:** Know KafkaJS there by the bytes of its batch, as `has_unsafe_signature` does.
+**The fix.** A batch with the bytes of KafkaJS begins at once on any connection, unless that has brought an earlier batch which was not confirmed (`api/src/data/unconfirmed.rs`). See [the options](../forgotten-producers.md).
+
+**The tests.** `a_forgotten_kafkajs_or_sarama_begins_at_once_on_any_connection`, and the cases `quiet-kafkajs-loses-records-before-the-raise` and `quiet-kafkajs-stores-twice-at-one-leader`.
+The second held by chance once the choice of gateways had changed, so it now asserts that its leader is the gateway.
+
+**The cost.** An entry in a table for each batch in flight, for such clients only.

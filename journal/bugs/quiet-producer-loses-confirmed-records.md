@@ -24,6 +24,7 @@ The cases use large records so that librdkafka has several batches in flight. It
 
 **The fix.** A leader takes no batch that begins midway from a producer that its log does not know. It is refused as a young gap, which clients retry, and is stored once its connection has sent it again with no earlier one in between.
 That is how a producer that has [outlived its topic](recreated-for-producer.md) begins. An earlier batch that is turned away before it reaches its partition now counts too. Transactional batches keep their own guard.
+Clients that such a refusal harms [get it only behind a batch that is really missing](../forgotten-producers.md).
 
 **The tests.** The cases `quiet-producer-loses-confirmed-records`, `evicted-producer-loses-confirmed-records` and `quiet-producer-of-java-fails-in-a-failover`, and `a_forgotten_producer_goes_on_only_from_its_earliest_batch`.
 

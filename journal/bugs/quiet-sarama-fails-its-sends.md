@@ -1,14 +1,6 @@
 # quiet-sarama-fails-its-sends
 
-**Status:** open, no time. **Kind:** E.
-
-**Feature:** producing. **Title:** A quiet Sarama 1.45 fails its sends.
-
-**What is left:** After a silence of a day or two, an idempotent Sarama 1.45 fails some of its records, with no fault. None that it confirms is lost. Use a newer Sarama, or make the producer anew.
-
-**Met:** in one fault.
-
-**Test:** `quiet-sarama-fails-its-sends`.
+**Status:** fixed. **Kind:** E.
 
 **Found by:** an independent check of 0.6.0's fixes.
 
@@ -17,4 +9,8 @@ Sarama 1.62, kafka-python 3 and aiokafka had no failure. That breaks P15 and P59
 
 **The cause.** [A forgotten producer's first batch](quiet-producer-loses-confirmed-records.md) is refused once. That Sarama muddles its sequences if it has more records queued then, as it did [after an abort](older-sarama-fails-its-transaction-after-an-abort.md), and each record that fails makes it take a new epoch.
 
-**A fix to try:** Let it begin at once. It has one request in flight, and judges each batch by its own answer.
+**The fix.** It begins at once, unless its connection has brought an earlier batch that was not confirmed. See [the options](../forgotten-producers.md).
+
+**The tests.** The case of this name, and `a_forgotten_kafkajs_or_sarama_begins_at_once_on_any_connection`.
+
+**The cost.** An entry in a table for each batch in flight.

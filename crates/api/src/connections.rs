@@ -27,7 +27,7 @@ pub(crate) use self::delayed::{Awaited, Delayed, Timer};
 pub(crate) use self::profile::{ClientProfile, FetchHabits, PRODUCE_OF_KAFKAJS};
 use crate::admin::{ReadIndexWait, unconfirmed};
 use crate::client_presence::{ClientPresence, Point, Probe};
-use crate::data::{FetchNotes, Gaps, GivenUp, Rewinds, SplitSender};
+use crate::data::{FetchNotes, Gaps, GivenUp, Rewinds, SplitSender, Unconfirmed};
 use crate::failure::Failure;
 use crate::lists::{self, Listed, ToldBrokers};
 use crate::quotas::{Limits, Throttle, Throttles};
@@ -127,6 +127,7 @@ pub(crate) struct Notes {
     pub read_index_wait: ReadIndexWait,
     pub split_sender: SplitSender,
     pub rewinds: Rewinds,
+    pub unconfirmed: Unconfirmed,
     pub fetches: FetchNotes,
     /// The group coordinator of which it was last told, if it must hear when that is fenced.
     pub referred_to: Option<BrokerId>,

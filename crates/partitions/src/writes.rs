@@ -117,10 +117,7 @@ impl Writes {
         {
             if !owed.has_earlier(key, sequence) {
                 owed.forget(key);
-            } else if replicas
-                .log(id)
-                .is_none_or(|log| log.check_sequence(sequence) != SequenceCheck::OutOfOrder)
-            {
+            } else if !is_out_of_order(replicas, id, sequence) {
                 return Err(Rejection::YOUNG_GAP);
             }
         }
@@ -139,7 +136,8 @@ impl Writes {
             None => SequenceHint::None,
         };
         let shown = match shown {
-            _ if may_begin => SequenceHint::First,
+            SequenceHint::None if may_begin => SequenceHint::First,
+            _ if may_begin && is_out_of_order(replicas, id, sequence) => SequenceHint::First,
             SequenceHint::None if evidence.is_replacement => SequenceHint::Replacement,
             SequenceHint::None => evidence.guess,
             shown => shown,
@@ -244,6 +242,10 @@ impl Transaction {
         let id = self.transactional_id.as_str().into();
         if self.explicit.is_some() { About::Verify(id) } else { About::Add(id) }
     }
+}
+
+fn is_out_of_order(replicas: &Replicas, id: PartitionId, batch: Sequence) -> bool {
+    replicas.log(id).is_some_and(|log| log.check_sequence(batch) == SequenceCheck::OutOfOrder)
 }
 
 fn is_producer_unknown(replicas: &Replicas, id: PartitionId, batch: Sequence) -> bool {

@@ -8,7 +8,7 @@ from collections import Counter
 from support.hours import let_hours_pass, with_both_clocks
 from support.machines import roll
 from support.paths import LAST_RELEASE, TARGET
-from support.placement import lay_out
+from support.placement import lay_out, shown_leader
 from support.rig import FAULT, case
 from support.stock_clients import server_list
 
@@ -45,7 +45,8 @@ def upgraded(cluster, partitions):
 
 
 def at_one_leader(cluster, partitions):
-    cluster.grow(3), lay_out(cluster, "t", *[[2, 3, 1]] * partitions)
+    cluster.grow(3), lay_out(cluster, "t", *[[3, 2, 1]] * partitions)
+    assert shown_leader(1, "t", "kafkajs") == 3, "writes would go through a tunnel, whose gateway repeats them"
 
 
 def after_a_silence(cluster, partitions, sizes, sends, begin=spread):
@@ -85,13 +86,13 @@ def quiet_kafkajs_loses_confirmed_records(cluster):
     return unless_stored_once(cluster, spread)
 
 
-@case(fails=r"[1-9]\d* are not in the log")
+@case
 def quiet_kafkajs_loses_records_before_the_raise(cluster):
     """P2, P12. The same, on brokers that have been upgraded, while the cluster's version is not yet raised."""
     return unless_stored_once(cluster, upgraded)
 
 
-@case(fails=r"[1-9]\d* are there twice")
+@case
 def quiet_kafkajs_stores_twice_at_one_leader(cluster):
     """P12. The same, in a new cluster, where one broker leads the whole topic and is not the producers' seed."""
     return unless_stored_once(cluster, at_one_leader)

@@ -38,7 +38,7 @@ func main() {
 """
 
 
-@case(fails=r"\d+ of 12000 records failed")
+@case
 def quiet_sarama_fails_its_sends(cluster):
     """P15, P59. Twelve producers are silent for 50 hours, and then send 1,000 records each. In the control it is 20 hours."""
     (source := cluster.folder / "main.go").write_text(PROGRAM)

@@ -297,12 +297,13 @@ impl ClientProfile {
         self.has_named_software || !self.has_asked_for_versions
     }
 
-    /// KafkaJS partitions its records anew for a retry, so it cannot be asked to show its earliest batch by sending that again.
-    pub fn may_reroute_retries(self, version: i16) -> bool {
-        version == PRODUCE_OF_KAFKAJS && self.may_rewind_sequences() && !self.may_infer_earlier_successes()
+    /// Whether it may be unable to show its earliest batch by sending that again. KafkaJS partitions its records anew for a retry,
+    /// and Sarama 1.45 muddles its sequences. Neither writes to a new leader while it awaits the old, as Java does.
+    pub fn may_garble_retries(self, version: i16) -> bool {
+        version <= PRODUCE_OF_KAFKAJS && (self.is_sarama || self.may_be_kafkajs())
     }
 
-    /// Whether a transactional batch has the bytes that KafkaJS or Sarama would send. Others give no leader's epoch.
+    /// Whether a numbered batch has the bytes that KafkaJS or Sarama would send. Others give no leader's epoch.
     pub fn has_fragile_signature(version: i16, batch: BatchHeader<'_>) -> bool {
         version <= NEWEST_PRODUCE_OF_AN_OLDER_SARAMA && batch.leader_epoch() == LeaderEpoch(0)
     }

@@ -19,6 +19,7 @@ mod shortage;
 mod split_sends;
 mod throttling;
 pub(crate) mod timestamps;
+mod unconfirmed;
 
 pub use fetch::{Borrower, FromBorrower, ToBorrower};
 pub(crate) use fetch::{CLOSING_EPOCH, FetchNotes, Fetches};
@@ -36,6 +37,7 @@ use shoal_partitions::Isolation;
 pub use shortage::ThreadTimes;
 pub(crate) use split_sends::{SplitSender, SplitSends};
 pub(crate) use throttling::ProduceQuota;
+pub(crate) use unconfirmed::Unconfirmed;
 
 fn isolation_of(level: i8) -> Isolation {
     if level == 1 { Isolation::ReadCommitted } else { Isolation::ReadUncommitted }

@@ -29,6 +29,7 @@ use super::leadership::Hints;
 use super::recompression::Target;
 use super::throttling::ProduceQuota;
 use super::timestamps;
+use super::unconfirmed::Unconfirmed;
 use crate::Api;
 use crate::connections::{ClientProfile, ConnectionId, Connections, PRODUCE_OF_KAFKAJS, Reason, Responder};
 use crate::failure::Failure;
@@ -76,6 +77,8 @@ struct Entry {
     index: i32,
     id: Option<PartitionId>,
     sequence: Option<Sequence>,
+    /// Its connection has shown that it overtakes [no batch](super::unconfirmed).
+    is_earliest: bool,
     stage: Stage,
     /// Of the batch as it was sent, which is what a quota was charged.
     bytes: u32,
@@ -145,13 +148,14 @@ impl Produce {
                 request.has_unsafe_signature |= batch.is_some_and(|it| {
                     ClientProfile::has_unsafe_signature(header.version, request.timeout, it)
                 });
-                request.has_fragile_signature |= transactional_id.is_some()
+                request.has_fragile_signature |= sequence.is_some()
                     && batch.is_some_and(|it| ClientProfile::has_fragile_signature(header.version, it));
                 request.entries.push(Entry {
                     topic: topic.clone(),
                     index,
                     id: None,
                     sequence,
+                    is_earliest: false,
                     stage,
                     bytes: records.len() as u32,
                     has_outgrown: false,
@@ -196,6 +200,20 @@ impl Produce {
         }
     }
 
+    /// Must come before anything that could refuse a batch.
+    fn note_arrival(&mut self, now: Moment, to: &Responder, connections: &mut Connections) {
+        let Some(unconfirmed) = unconfirmed_of(to, connections) else { return };
+        for entry in &mut self.entries {
+            match entry.key().zip(entry.sequence) {
+                Some((key, batch)) => {
+                    entry.is_earliest = unconfirmed.note(now, key, batch) && self.has_fragile_signature
+                }
+                None if entry.error().is_some_and(|it| it.is_retriable()) => unconfirmed.note_unknown(now),
+                None => {}
+            }
+        }
+    }
+
     fn nudge(&mut self, connection: ConnectionId, image: &Image, api: &mut Api) {
         let backs_off = api.connections.profile(connection).backs_off_after_resets();
         if !backs_off || self.acks == 0 || self.transactional_id.is_some() {
@@ -237,6 +255,12 @@ impl Produce {
     }
 }
 
+/// Kept only for clients that a refusal may harm. It cannot cover a batch that was sent to another leader, and a refusal does.
+fn unconfirmed_of<'a>(to: &Responder, connections: &'a mut Connections) -> Option<&'a mut Unconfirmed> {
+    let is_kept = connections.profile(to.connection).may_garble_retries(to.header.version);
+    is_kept.then(|| Some(&mut connections.notes(to.connection)?.unconfirmed))?
+}
+
 fn check(
     records: &[u8],
     acks: i16,
@@ -262,6 +286,7 @@ fn check(
 impl Handler for Produce {
     fn handle(mut self: Box<Self>, api: &mut Api, Call { now, replicas, to }: Call<'_>) {
         api.pace.note_request(to.connection);
+        self.note_arrival(now.at, &to, &mut api.connections);
         self.quota = ProduceQuota::find(&api.connections, to.connection, self.write_timeout()).map(Box::new);
         if self.may_be_split {
             self.review_split(now.at, to.connection, replicas, api);
@@ -296,8 +321,7 @@ impl Handler for Produce {
                     evidence.is_earliest |= entry
                         .sequence
                         .is_some_and(|it| api.produces.gaps.has_long_been_earliest(now.at, id, it));
-                    evidence.is_earliest |=
-                        connections.profile(to.connection).may_reroute_retries(to.header.version);
+                    evidence.is_earliest |= entry.is_earliest;
                     Ok(Message::Write(Write {
                         waiter,
                         timeout,
@@ -344,6 +368,7 @@ impl Handler for Produce {
     }
 
     fn turn_away(mut self: Box<Self>, api: &mut Api, Call { now, replicas, to }: Call<'_>) {
+        self.note_arrival(now.at, &to, &mut api.connections);
         self.refuse_as_misdirected();
         self.entries.iter().for_each(|it| {
             it.note_turned_away(replicas.image(), api.connections.gaps(to.connection), &mut api.produces.gaps)
@@ -492,7 +517,12 @@ impl Entry {
         let is_kept = to.header.version < IMPLICIT_FLOW
             && connections.is_open(to.connection)
             && connections.profile(to.connection).may_infer_earlier_successes();
-        let named = (&self.topic, self.index, self.sequence.filter(|_| is_kept)?.producer);
+        is_kept.then(|| self.key())?
+    }
+
+    /// Its partition and producer. The topic may be unknown here as yet.
+    fn key(&self) -> Option<OwedKey> {
+        let named = (&self.topic, self.index, self.sequence?.producer);
         Some(OwedKey(BuildHasherDefault::<DefaultHasher>::new().hash_one(named)))
     }
 
@@ -579,6 +609,12 @@ impl Api {
         let waiting = &mut self.produces.waiting[key];
         let Produce { entries, quota, .. } = &mut *waiting.request;
         let entry = &mut entries[position];
+        if outcome.is_ok()
+            && let Some(unconfirmed) = unconfirmed_of(&waiting.to, &mut self.connections)
+            && let Some((key, batch)) = entry.key().zip(entry.sequence)
+        {
+            unconfirmed.confirm(key, batch);
+        }
         let Entry { id, sequence, stage, bytes, guessed, .. } = entry;
         let Stage::Appended { broker_time, records, first_record } = *stage else {
             unreachable!("an append has one outcome")

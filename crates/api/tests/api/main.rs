@@ -9,6 +9,7 @@ mod compression;
 mod costs;
 mod deciders;
 mod fetch;
+mod forgotten;
 mod gateway;
 mod groups;
 mod late_changes;

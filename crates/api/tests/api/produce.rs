@@ -290,7 +290,7 @@ fn the_same_records_in_a_new_epoch_are_a_new_write() {
     assert_eq!(offsets, [0, 1]);
 }
 
-fn write_one(cluster: &mut Cluster, client: Client, producer: i64, epoch: i16, timestamp: i64) -> i16 {
+pub fn write_one(cluster: &mut Cluster, client: Client, producer: i64, epoch: i16, timestamp: i64) -> i16 {
     let batch = batch(&[timestamp], 5, Codec::None, Some(Sequence { producer, epoch, first: 0, last: 0 }));
     outcomes(&cluster.call(client, 9, &produce(&[(0, &batch)])))[0].0
 }

@@ -26,6 +26,8 @@ const REFRESH: Duration = ms(50);
 const VERSION: i16 = 10;
 /// A gateway passes it on. Its refusals have no words.
 const VERSION_FOR_GATEWAYS: i16 = 6;
+/// In a batch.
+const LEADER_EPOCH_BYTES: std::ops::Range<usize> = 12..16;
 const MOST_HEADERS: u32 = 8;
 const HEADER_BYTES: usize = 12;
 const BACKDATED_BY_MS: i64 = 30 * 86_400_000;
@@ -59,6 +61,8 @@ pub struct Producer {
     /// The first record of each request on the route's connection.
     in_flight: VecDeque<(RecordId, Sent)>,
     left_behind: Option<LeftBehind>,
+    /// A batch that the route's connection was told of a gap before, although it was in its turn.
+    asked_to_repeat: Option<RecordId>,
     last_acknowledged: Option<Offset>,
     /// A broker could not tell whether it had stored a batch, so the producer has given up and sends no more.
     pub was_evicted: bool,
@@ -101,6 +105,8 @@ struct Sent {
     at: Duration,
     /// Every earlier batch had been acknowledged.
     in_turn: bool,
+    /// By coming again on the same connection, it shows that it is the earliest.
+    is_repeat: bool,
 }
 
 impl Sim {
@@ -135,6 +141,7 @@ impl Sim {
             window: VecDeque::new(),
             in_flight: VecDeque::new(),
             left_behind: None,
+            asked_to_repeat: None,
             last_acknowledged: None,
             was_evicted: false,
         }
@@ -229,7 +236,12 @@ impl Producer {
         let batch = builder.finish(self.codec, Some(sequence));
         let reach = Reach { sequence, timestamp: batch.header().base_timestamp() };
         let number = self.sim.world().checks.evictions.note_batch(&self.partition, reach);
-        let bytes = Bytes::copy_from_slice(&batch);
+        let mut bytes = batch.to_vec();
+        // Some then pass for KafkaJS, which is not asked to repeat a batch after an eviction, although they have several in flight.
+        if self.version == VERSION_FOR_GATEWAYS && self.id % 2 == 1 {
+            bytes[LEADER_EPOCH_BYTES].fill(0);
+        }
+        let bytes = Bytes::from(bytes);
         let headers = if self.adds_headers { count * MOST_HEADERS } else { 0 };
         self.sim.world().checks.ledger.weigh(first, bytes.len() + headers as usize * HEADER_BYTES);
         // A gateway may repeat it.
@@ -266,7 +278,8 @@ impl Producer {
             let batch = &self.window[at];
             let first = batch.first;
             if !batch.acknowledged && self.in_flight.iter().all(|(sent, _)| *sent != first) {
-                let (request, sent) = self.prepare(at);
+                let (request, mut sent) = self.prepare(at);
+                sent.is_repeat = self.asked_to_repeat.take_if(|it| *it == first).is_some();
                 self.route.connection().await.send(&request, self.version);
                 self.in_flight.push_back((first, sent));
             }
@@ -294,6 +307,7 @@ impl Producer {
                 let may_be_gap = message == Some(shoal_api::GAP_MESSAGE)
                     || self.version == VERSION_FOR_GATEWAYS && code == ResponseError::RequestTimedOut.code();
                 if has_heard_all && may_be_gap {
+                    self.asked_to_repeat = sent.in_turn.then_some(first);
                     self.take_back();
                     return self.sim.sleep(REFRESH).await;
                 }
@@ -325,6 +339,7 @@ impl Producer {
         let batches = self.window.drain(..owed).collect();
         self.left_behind = Some(LeftBehind { batches, with: broker, time_out_at, epoch: state.epoch });
         self.in_flight.clear();
+        self.asked_to_repeat = None;
         self.route.failed(state.leader);
         self.sim.world().tally.add("clients: batches left with an old leader", owed as u64);
         true
@@ -362,7 +377,10 @@ impl Producer {
             .with_timeout_ms(self.request_timeout.as_millis() as i32)
             .with_topic_data(vec![topic]);
         self.sim.world().give_cue(Cue::WriteSent);
-        (request, Sent { at: self.sim.now(), in_turn: at == 0 && self.left_behind.is_none() })
+        (
+            request,
+            Sent { at: self.sim.now(), in_turn: at == 0 && self.left_behind.is_none(), is_repeat: false },
+        )
     }
 
     fn take_answer(
@@ -397,9 +415,10 @@ impl Producer {
             let is_gap = error == ResponseError::OutOfOrderSequenceNumber
                 || answer.error_message.as_deref() == Some(shoal_api::GAP_MESSAGE);
             let has_forgotten = world.checks.excuses.was_reverted(broker) && error.is_retriable();
-            // A log that has evicted the producer, or let it expire, has it show that this batch is its earliest.
-            let must_repeat =
-                error.is_retriable() && (world.checks.ledger.allows_evictions || !world.skipped.is_zero());
+            // A log that has evicted the producer, or let it expire, has it show that this batch is its earliest. Once must do.
+            let must_repeat = error.is_retriable()
+                && !sent.is_repeat
+                && (world.checks.ledger.allows_evictions || !world.skipped.is_zero());
             let is_wrong =
                 if is_gap { sent.in_turn && !has_forgotten && !must_repeat } else { !error.is_retriable() };
             // Our timestamps are right, and it takes a majority of wrong clocks to refuse them, or the only one.

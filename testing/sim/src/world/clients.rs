@@ -36,6 +36,8 @@ const NANOS_A_BYTE_ASKED: u32 = 4;
 const LONGEST_PARSE: Duration = ms(3);
 /// To look at a waiting request counts as work, if it is then left alone for this long.
 const SHORTEST_REST: Duration = ms(1);
+/// Its API key and version.
+const OFFSET_COMMIT_OF_KAFKAJS: [u8; 4] = [0, 8, 0, 5];
 pub(super) const HONEST_USERS: [&str; 2] = ["app0", "app1"];
 
 #[derive(Default)]
@@ -241,6 +243,7 @@ impl World {
                 {
                     port.wait = Some(shares.begin_wait());
                 }
+                port.kernel.borrow_mut().is_kafkajs |= frame.starts_with(&OFFSET_COMMIT_OF_KAFKAJS);
                 port.kernel.borrow_mut().unanswered.push_back(frame.slice(4..8));
                 port.kernel
                     .borrow_mut()

@@ -28,6 +28,8 @@ pub struct Kernel {
     pub is_shut: bool,
     /// The probes that the client has yet to acknowledge.
     pub probes: usize,
+    /// The client has committed offsets in the version that only KafkaJS uses. Any other breaks on a frame that answers nothing.
+    pub is_kafkajs: bool,
     /// The correlation id of each request that has arrived and is unanswered, oldest first.
     pub unanswered: VecDeque<Bytes>,
     /// The correlation id of each answer that is still on its way here, oldest first.
@@ -112,7 +114,9 @@ impl Transport for Queues {
 
     /// A probe's byte belongs to a length, which no frame has here. A segment of its own stands for it, and for KafkaJS's whole frame.
     fn send(&mut self, frame: Frame) {
-        let is_answer = |reply: &Bytes| !reply.is_empty() && reply != shoal_api::ANSWER_TO_NOTHING;
+        let is_kafkajs = self.kernel.borrow().is_kafkajs;
+        let is_answer =
+            |reply: &Bytes| !(reply.is_empty() || is_kafkajs && reply == shoal_api::ANSWER_TO_NOTHING);
         self.unwritten.extend(Some(frame.to_bytes()).filter(is_answer));
     }
 

@@ -50,6 +50,7 @@ impl Produce {
         let is_fragile =
             |it: &Validated| ClientProfile::has_fragile_signature(write.version, it.batch.header());
         Some(Self {
+            // A tunnel does not bring all of its client's batches. Outside a transaction the gateway repeats a refused one itself.
             has_fragile_signature: write.transactional_id.is_some()
                 && entries.iter().filter_map(Entry::checked).any(is_fragile),
             transactional_id: write.transactional_id.map(Into::into),
@@ -114,6 +115,7 @@ impl Entry {
             index: id.index as i32,
             id: None,
             sequence: batch.header().sequence(),
+            is_earliest: false,
             bytes: batch.as_sent.as_deref().unwrap_or(&batch).len() as u32,
             stage: Stage::Checked(Validated {
                 batch,
