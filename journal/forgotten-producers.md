@@ -15,16 +15,21 @@ An earlier batch can be missing in two ways.
 A batch that is beyond a noted one must be repeated. So must any, for ten minutes after a batch that could not be read or noted.
 
 Only a refusal finds out the second. So a guess remains: a batch is spared that refusal if it has the bytes of KafkaJS and Sarama 1.45, which Java's never has, and its connection has not greeted as another client.
-To take librdkafka for them no longer loses a record, and it does look like them if it is told not to ask for versions. Other clients' connections note nothing, and pay nothing.
+A client with librdkafka's habit that is taken for them loses no record. Other clients' connections note nothing, and pay nothing.
 A tunnel does not bring all of its client's batches, so there the refusal stays, and the gateway repeats the batch.
 
 Each figure is one run of a case, after 50 hours of silence.
 
-| Rule | KafkaJS before the raise, of 420 | KafkaJS at one leader, of 420 | Sarama 1.45, of 12,000 | Librdkafka that does not greet, in a restart, of 48 |
-|---|---|---|---|---|
-| Refuse all but a connection that greeted as KafkaJS | 26 lost, 30 twice | 60 twice | 111 failed | Not run |
-| Spare those bytes, and note nothing | Not run | Not run | Not run | NAIVE |
-| Spare them unless an earlier batch is unconfirmed | None | None | None | None |
+| Rule | KafkaJS before the raise, of 420 | KafkaJS at one leader, of 420 | Sarama 1.45, of 12,000 |
+|---|---|---|---|
+| Refuse all but a connection that greeted as KafkaJS | 26 lost, 30 twice | 60 twice | 111 failed |
+| Spare them unless an earlier batch is unconfirmed | None | None | None |
+
+We also had 17 producers write 500 records each after that silence: Sarama 1.45 at four settings of its version, with its own client id and another, Sarama 1.62 at two, franz-go, kafka-python 3, aiokafka,
+and KafkaJS with and without transactions. Every record was stored once, and none failed.
+
+**A wrong guess.** We thought that librdkafka with `api.version.request=false` would pass for KafkaJS, and wrote a case. It held with the notes taken out too: any `broker.version.fallback` that allows idempotence makes it greet.
+So no stock client is known to need the notes against a loss. They keep the order of a spared client's batches, and keep a loss from resting on a guess.
 
 | Option that lost, on reasoning alone | Why |
 |---|---|
@@ -35,4 +40,4 @@ Each figure is one run of a case, after 50 hours of silence.
 
 **What it rests on.** A client that is spared does not write to a new leader while the old one owes it an answer. One that did, and had those bytes, would get an error for the earlier batch, as in 0.5.0.
 
-**The tests.** `crates/api/tests/api/forgotten.rs`, and the case `quiet-producer-that-passes-for-kafkajs-loses-nothing`. Half of the seeds' producers that use gateways have those bytes, with five batches in flight.
+**The tests.** `crates/api/tests/api/forgotten.rs`. Half of the seeds' producers that use gateways have those bytes, with five batches in flight.

@@ -49,10 +49,10 @@ asyncio.run(main())
 """
 
 
-def producers_that_have_written(cluster, **settings):
+def producers_that_have_written(cluster):
     cluster.segment(3), cluster.grow(3)
     place_with_configs(cluster, "t", [1, 2])
-    producers = [Producer(stock(cluster, enable_idempotence=True, **settings)) for _ in range(PRODUCERS)]
+    producers = [Producer(stock(cluster, enable_idempotence=True)) for _ in range(PRODUCERS)]
     for producer in producers:
         producer.produce("t", b"first")
         assert producer.flush(20) == 0
@@ -89,15 +89,6 @@ def quiet_producer_loses_confirmed_records(cluster):
     """
     with_both_clocks(cluster)
     producers = producers_that_have_written(cluster)
-    let_hours_pass(cluster, *((25, 50) if FAULT else (10, 20)))
-    return lost_in_a_restart(cluster, producers)
-
-
-@case
-def quiet_producer_that_passes_for_kafkajs_loses_nothing(cluster):
-    """P2, P12. The same with a librdkafka that does not ask for the versions, and so writes as KafkaJS or Sarama would."""
-    with_both_clocks(cluster)
-    producers = producers_that_have_written(cluster, api_version_request=False, broker_version_fallback="2.1.0")
     let_hours_pass(cluster, *((25, 50) if FAULT else (10, 20)))
     return lost_in_a_restart(cluster, producers)
 

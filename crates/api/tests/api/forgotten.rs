@@ -65,7 +65,7 @@ fn a_forgotten_java_of_that_version_must_repeat_its_batch() {
     assert_eq!([1, 1].map(|first| write(&mut cluster, client, &bytes(7, first, OF_JAVA))), [RETRY, 0]);
 }
 
-/// A librdkafka that asks for no versions looks the same, and takes the success of a batch for that of all before it.
+/// Another client may look the same, and take the success of a batch for that of all before it.
 #[test]
 fn no_batch_of_a_forgotten_producer_overtakes_one_that_its_connection_has_had_refused() {
     let not_here = |cluster: &mut Cluster, client| {
