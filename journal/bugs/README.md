@@ -610,7 +610,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [refused-voter-cannot-stand-in](refused-voter-cannot-stand-in.md), [two-of-three-return-in-vain](two-of-three-return-in-vain.md),
   [wiped-plus-dead-stops](wiped-plus-dead-stops.md).
 
-## There was no time for these (59)
+## There was no time for these (60)
 
 - **Lost data:** [clone-with-its-memory-is-the-original](clone-with-its-memory-is-the-original.md),
   [given-up-change-undoes-a-later-one](given-up-change-undoes-a-later-one.md),
@@ -630,6 +630,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [broker-exits-for-lost-decisions](broker-exits-for-lost-decisions.md), [concurrent-kafkajs-never-recovers](concurrent-kafkajs-never-recovers.md),
   [cut-off-leader-with-a-longer-log-is-elected-again](cut-off-leader-with-a-longer-log-is-elected-again.md),
   [deleted-segments-wait-for-a-checkpoint-without-room](deleted-segments-wait-for-a-checkpoint-without-room.md),
+  [far-leaders-are-out-of-a-gateways-reach](far-leaders-are-out-of-a-gateways-reach.md),
   [helm-rollback-stops-brokers-that-were-not-drained](helm-rollback-stops-brokers-that-were-not-drained.md),
   [hung-follower-beside-a-restarted-leader](hung-follower-beside-a-restarted-leader.md), [leader-must-compact-first](leader-must-compact-first.md),
   [moved-coordinator-strands-librdkafka](moved-coordinator-strands-librdkafka.md), [no-controller-unexplained](no-controller-unexplained.md),

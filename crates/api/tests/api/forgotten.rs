@@ -82,7 +82,7 @@ fn no_batch_of_a_forgotten_producer_overtakes_one_that_its_connection_has_had_re
         cluster.call(client, 7, &request);
         not_here(cluster, client);
     };
-    let refusals: [&dyn Fn(&mut Cluster, Client); 3] = [&not_here, &damaged, &unnoted];
+    let refusals = [&not_here as &dyn Fn(&mut Cluster, Client), &damaged, &unnoted];
     for refuse in refusals {
         let mut cluster = forgetful();
         let client = cluster.connect(0);

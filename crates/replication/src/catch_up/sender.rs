@@ -153,7 +153,7 @@ impl Sender {
                 }
                 let most = self.connections.open.len() * RANGES_OF_A_CONNECTION * RANGE_BYTES.get();
                 while let Some((_, bytes, at)) = log.unwritten.pop_front_if(|(end, ..)| *end <= until) {
-                    self.window.confirm(bytes, cx.now.at - at, most, cx.broker.pace.loses_ground);
+                    self.window.confirm(bytes, cx.now.at - at, most, cx.broker.pace.background);
                 }
             }
             TransferAnswer::Adopted { until, end } if end <= until && until <= log.asked => {
@@ -219,6 +219,10 @@ impl Sender {
                 None => _ = self.forget(id),
             }
         }
+    }
+
+    pub fn has_paced_logs(&self) -> bool {
+        self.logs.values().any(|log| log.hurry == Hurry::Paced)
     }
 
     pub fn held_bytes(&self) -> usize {
@@ -292,6 +296,12 @@ impl Sender {
                 .min(for_the_window)
                 .min(for_the_work);
             self.connections.dial_up_to(wanted, outputs);
+        }
+        // The first connection is made while the offer is on its way.
+        if self.logs.values().take(1).any(|log| matches!(log.stage, Stage::Offered(_)))
+            && self.round_trip.is_none()
+        {
+            self.connections.dial_up_to(1, outputs);
         }
         while !self.connections.open.is_empty()
             && self.window.has_room(least_window(senders))
