@@ -79,6 +79,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [event-loops](event-loops.md): two plain loops, and no async runtime.
 - [gathering](gathering.md): why a busy broker sleeps between turns.
 - [gathering-on-demand](gathering-on-demand.md): it sleeps only while something is short, and why nine busy brokers gain little from that.
+- [packets-follow-records](packets-follow-records.md): packets by kind, their floor for stock clients, and gaps on links and between trickles while the network queues.
 - [resting-between-syncs](resting-between-syncs.md): a thread that waits for its own syncs never looked busy, and what a beat buys.
 - [end-to-end-latency](end-to-end-latency.md): an empty answer just before a commit cost the next fetch a round trip.
 - [spread-tickles](spread-tickles.md): what sets the p99 and the longest wait of a rack's loss, and a back-off that two resets at once cause.

@@ -22,6 +22,7 @@ These times are fixed and long, and do not follow the measured round trip. A bro
 |---|---|---|
 | `usual` | the median over the eight peers timed last, less 10 ms | repeats of trials, pulls, calls, proposals and read indexes; the stagger of candidates; what a follower may lag |
 | `longest` | twice the longest spike of the last 30 to 60 s that two peers have had, or 20 times `usual`; 2 s at most | every silence that leads to an election, a fence or a broken connection; lateness that is held against nobody |
+| `of_an_answer` | that, or 30 times `usual` ([why](packets-follow-records.md#what-went-wrong)) | such lateness, since 0.5.0 |
 
 Voters time their pings. The others time SWIM's pings and their questions for the date, so no new bytes are sent. `base/src/failover.rs` asserts the order, and that an election and a fence at 1 s fit into the 15 s.
 
