@@ -2,7 +2,7 @@
 
 **The problem.** [At full size](where-the-time-goes.md) a record cost 4.9 packets, on a network that those packets filled, and a calm write took 281 ms. The goal was half the packets and a third of the wait.
 
-**The result,** on one machine: a quarter of the wait, but only an eighth fewer packets. Half is below the floor for these clients.
+**The result,** on one machine: a quarter to a half of the wait, but only an eighth fewer packets. Half is below the floor for these clients.
 
 ## What the packets are
 
@@ -72,7 +72,12 @@ The new build also has [the rest between syncs](resting-between-syncs.md). Other
 | Six brokers at 400 a second; once | 13.9 | 13.7 |
 | A lone producer; once | 6.5 | 6.5 |
 | 120 MB a second to three brokers; once | 87 | 74 |
-REHEARSAL
+| **`rehearse --rate 1500`,** with three or four times as many runnable threads as cores: the calm's p50 | 710, 649 | 153, 290 |
+| Its packets | 5.05, 5.09 | 4.68, 4.51 |
+| The rack's loss and return: p50 | 1,100, 1,000 | 423, 330 |
+| Their p99, s; and when the fence was committed | 4.7, 3.8; 2.8, 2.3 | **6.2**, 2.0; **4.4**, 0.8 |
+
+No write failed, and every record was found right. We did not trace the late fence. By reading, the wait for silence follows the longest spikes, which that machine had in plenty.
 With idle cores the full network gave 56 ms and a p99 of 83, but for 152 µs of CPU: a broker whose writes no longer queue takes more turns.
 
 In the simulator, three brokers whose packets take 8 ms longer write their links 350 times a second, and 1,974 times at version 12 (`gathering.rs`). A late consumer gets 3 responses a second.

@@ -25,6 +25,7 @@ const RARE: u64 = 125;
 /// About one seed in 2,000 reaches these, so a test asserts that it does.
 const LEFT_TO_TESTS: &[&str] = &[
     "api: a permit comes after its transaction's marker",
+    "api: trickles are further apart, since their consumer is late",
     "shares: a leader is fenced",
     "shares: a request gives up waiting for its coordinator",
     "shares: progress lies beyond the end of its log",

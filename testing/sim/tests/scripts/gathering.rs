@@ -136,5 +136,6 @@ fn consumers_whose_packets_queue_get_fewer_and_fuller_responses() {
             quick > 30 && (3..=6).contains(&queued) && afterwards > 30,
             "{quick}, {queued}, {afterwards}"
         );
+        assert!(times_reached("api: trickles are further apart, since their consumer is late") > 0);
     });
 }
