@@ -34,7 +34,7 @@ The simulator lowers a range to a few hundred bytes in three seeds of four, and 
 The window grows until answers come 75 ms later than the quickest. What protects writers is a rate, since a small window on a long line still sends in bursts. It goes by the longest wait in each 100 ms.
 
 Our first guess was that the usual wait is known from before the catching up. But it changes just then: writes wait for three copies again, one of them perhaps far away. In our first runs, where links also
-lacked TCP_NODELAY, the rate stayed at its least for 1.5 s, until the median had moved. Now what was usual is forgotten as soon as the least rate has not helped, and after a minute anyway.
+lacked TCP_NODELAY, the rate stayed at its least for 1.5 s, until the median had moved. Then what was usual was forgotten as soon as the least rate had not helped, which [let the rate climb on its own harm](returning-rack.md#what-was-wrong-with-the-pace).
 
 ## Measured
 

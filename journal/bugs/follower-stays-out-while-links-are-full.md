@@ -18,6 +18,6 @@
 
 With 0.5.0's admission and windows the script passes, so it is a cost of those fixes. We kept them, since that overload then had thousands of writes refused.
 
-**What failed.** Rounds that ignore the link's limit while followers lose ground, and a time for joining that allows for the others' queue. Both were kept, and neither is enough.
+**What failed.** Rounds that ignore the link's limit while followers lose ground, and a time for joining that allows for the others' queue. Both were kept, and neither is enough. Nor is [a window that allows for how long writes usually wait](../returning-rack.md).
 
 **A fix to try.** Let a follower that is nearly there hold writes back for a few seconds, as one in the ISR does.

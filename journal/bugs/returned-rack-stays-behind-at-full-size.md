@@ -10,4 +10,4 @@
 
 **Found by:** an independent check of 0.5.0, which compared the list of known issues with the journal and tried the commands.
 
-[The run at full size](../where-the-time-goes.md) showed it on 0.5.0. It has not been run again since links and admission were changed.
+[The run at full size](../where-the-time-goes.md) showed it on 0.5.0. It has not been run again since links, admission and [the return itself](../returning-rack.md) were changed.
