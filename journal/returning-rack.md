@@ -41,7 +41,7 @@ The window did not stop that: it had grown to four times what the pace let fly, 
 | A late answer cuts the window to what is in flight | Tight: writers' p99 | 976 ms | 814 |
 | Harm is not learnt as usual until it has lasted for 3 s, and the rate rises more slowly where writes take long | The same | 814 | 575 |
 | Writes that need one follower and those that need two have their own usual waits | Roomy: half are whole | 2.35 s | 2.09 |
-| What one usual interval in eight exceeds anyway is tolerated | Roomy, wandering: half; writers' p99 | 3.55 s; 378 ms | 3.09; 607 |
+| What one usual interval in eight exceeds anyway is tolerated | Roomy, wandering, six seeds: half; writers' p99 | 3.90 s; 459 ms | 3.57; 490 |
 | The window allows for how long writes waited before | The same at 150 ms: the last is whole; in the worst seed | 6.8; 8.1 s | 6.2; 6.7 |
 | … and its cost | Tight, wandering: half; writers' p99 | 4.6 s; 701 ms | 5.1; 826 |
 | The replicas of a new link join only once it has drained, or after 10 s | Roomy: the controller's inputs; half are whole | 1,733; 2.05 s | 1,644; 2.09 |
