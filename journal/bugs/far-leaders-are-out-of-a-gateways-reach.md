@@ -1,14 +1,6 @@
 # far-leaders-are-out-of-a-gateways-reach
 
-**Status:** open, no time. **Kind:** C.
-
-**Feature:** producing. **Title:** KafkaJS cannot write if round trips between brokers take over 400 ms.
-
-**What is left:** If a gateway's round trip to a leader takes over 400 ms, a busy KafkaJS cannot write to that leader's partitions. Without idempotence, its retries store the rest of each send several times. Use another client there.
-
-**Met:** in one fault.
-
-**Test:** `far-leaders-are-out-of-a-gateways-reach`.
+**Status:** fixed. **Kind:** C.
 
 **Found by:** an independent check of 0.6.0's fixes.
 
@@ -17,4 +9,8 @@ A lone first send got through after 13 to 19 s. Beside an overload on near links
 
 **The cause.** `OPEN_TIMEOUT` is fixed at 400 ms. A tunnel that is not open by then is ended, and tried the other way. So one opens only while its caller has no request, and is not reviewed.
 
-**A fix to try:** Let that wait follow the measured round trip, as the other waits for peers do, and take whichever of the two openings is answered first. `Tunnels::openings` relies on the same bound.
+**The fix.** That wait, and those for a leader and its answer, grow by two measured round trips. Once both ways have failed it also doubles, up to 3.2 s, since a link's queue is not measured. An opening tells the leader its own bound.
+
+**The tests.** The case, and `a_tunnel_opens_on_a_network_whose_round_trip_takes_a_second`.
+
+**The cost.** On a slow network a cut link is gone around later, and a write through a gateway fails later, by up to 2 s.

@@ -19,10 +19,11 @@ pub enum TunnelMessage {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ToTunnel {
-    /// `at` is in microseconds of the gateway's clock.
+    /// `at` is in microseconds of the gateway's clock. The gateway uses no tunnel whose opening took longer than its patience.
     Open {
         client: TunnelClient,
         at: i64,
+        patience_us: i64,
     },
     /// `pass` is that of [`FromTunnel::Opened`], so a late opening lets no late request in.
     Ask {

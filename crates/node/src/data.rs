@@ -250,6 +250,7 @@ impl DataPlane {
                 api.handle_quorum(status);
             }
             DataInput::Control(ToData::RoundTrip(round_trip)) => {
+                api.handle_round_trip(round_trip);
                 replicas.all_mut(now).1.into_iter().for_each(|it| it.handle_round_trip(round_trip))
             }
             DataInput::Control(ToData::AdminReply(token, reply)) => api.handle_admin_reply(token, reply),

@@ -193,7 +193,7 @@ def concurrent_kafkajs_never_recovers(cluster):
     return bool(stuck) and f"{len(stuck)} of 4 producers have not recovered; 30 to 50 s later their sends got {stuck}"
 
 
-@case(in_memory=True, fails=r"\d+ of 30 sends failed")
+@case(in_memory=True)
 def far_leaders_are_out_of_a_gateways_reach(cluster):
     """P59. Healthy brokers are 480 ms apart, and KafkaJS sends to three leaders once a second. In the control it is 300 ms."""
     (wires := Wires(cluster, 3)).ways(2), cluster.grow(3), lay_out(cluster, "t", *SPREAD)

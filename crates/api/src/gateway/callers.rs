@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use shoal_base::{
-    BrokerId, FromTunnel, Incarnation, Moment, Now, PartitionId, Threshold, ToTunnel, TunnelClient,
-    TunnelMessage, TunnelRequest, TunnelWrite, mark, threshold,
+    BrokerId, FromTunnel, Incarnation, Moment, Now, PartitionId, RoundTrip, Threshold, ToTunnel,
+    TunnelClient, TunnelMessage, TunnelRequest, TunnelWrite, mark, threshold,
 };
 use shoal_kafka_codec::ErrorCode;
 use shoal_partitions::{ConnectionId, ReplicaHandle};
@@ -24,8 +24,10 @@ use crate::{Api, topics};
 
 /// While any request waits. It paces what is tried again.
 const BETWEEN_REVIEWS: Duration = Duration::from_millis(50);
-/// A tunnel that is not open by then is tried the other way: through a third broker, or directly.
-pub(super) const OPEN_TIMEOUT: Duration = Duration::from_millis(400);
+/// A tunnel that is not open by then is tried the other way: through a third broker, or directly. A slow network adds two round trips.
+const OPEN_TIMEOUT: Duration = Duration::from_millis(400);
+/// Once both ways have failed, the wait doubles up to this, since a link's queue may be what takes so long.
+const LONGEST_OPENING: Duration = Duration::from_millis(3200);
 /// Of batches that one leader has not answered. They share its link with replication. The scheduler bounds those that wait here.
 const WINDOW: Threshold<usize> = threshold!("api: bytes of writes in the tunnels to one leader", 4 << 20, 1);
 /// Of one caller. Each event visits these, and the later ones wait.
@@ -55,6 +57,8 @@ struct Books {
     /// Those that wait for room in a window, longest first.
     crowded: VecDeque<ConnectionId>,
     has_new_room: bool,
+    /// What the network adds to a question and its answer by way of a third broker.
+    network: Duration,
 }
 
 struct Caller {
@@ -78,6 +82,8 @@ struct Tunnel {
     /// Present once it is open.
     pass: Option<u64>,
     last_used: Moment,
+    /// For its opening.
+    patience: Duration,
     next_number: u64,
     /// The bytes of batches in each request that has no answer.
     unanswered: BTreeMap<u64, usize>,
@@ -120,13 +126,27 @@ impl Books {
 }
 
 impl Caller {
-    fn open(&mut self, cx: &mut Context, leader: BrokerId, path: (Incarnation, bool), is_around: bool) {
+    /// `failed` says whether the last try went by way of a third broker, and how long it had.
+    fn open(
+        &mut self,
+        cx: &mut Context,
+        leader: BrokerId,
+        path: (Incarnation, bool),
+        failed: Option<(bool, Duration)>,
+    ) {
+        let (is_around, patience) = match failed {
+            None => (false, OPEN_TIMEOUT + cx.books.network),
+            Some((false, patience)) => (true, patience),
+            Some((true, patience)) => (false, (2 * patience).min(LONGEST_OPENING)),
+        };
         let end = FarEnd { broker: leader, tunnel: cx.books.next_tunnel, is_around };
         cx.books.next_tunnel += 1;
         cx.books.owners.insert(end.tunnel, cx.connection);
         let (pass, next_number, unanswered, awaits_presence) = Default::default();
-        let tunnel = Tunnel { end, path, pass, last_used: cx.now, next_number, unanswered, awaits_presence };
-        tunnel.say(ToTunnel::Open { client: self.client.clone(), at: cx.now.micros() }, cx.post);
+        let tunnel =
+            Tunnel { end, path, pass, last_used: cx.now, patience, next_number, unanswered, awaits_presence };
+        let (at, patience_us) = (cx.now.micros(), patience.as_micros() as i64);
+        tunnel.say(ToTunnel::Open { client: self.client.clone(), at, patience_us }, cx.post);
         self.tunnels.insert(leader, tunnel);
     }
 
@@ -162,16 +182,16 @@ impl Caller {
         }));
         let unsound = Vec::from_iter(self.tunnels.iter().filter_map(|(&leader, it)| {
             let (path, unused_for) = (path_to(leader, cx.replicas), cx.now - it.last_used);
-            let is_unanswered = it.pass.is_none() && unused_for >= OPEN_TIMEOUT;
+            let is_unanswered = it.pass.is_none() && unused_for >= it.patience;
             let is_unsound = path != Some(it.path)
                 || overdue.contains(&it.end.tunnel)
                 || unused_for >= IDLE_TIMEOUT / 2
                 || is_unanswered;
-            is_unsound.then_some((leader, path.filter(|_| is_unanswered), it.end.is_around))
+            is_unsound.then_some((leader, path.filter(|_| is_unanswered), (it.end.is_around, it.patience)))
         }));
-        for (leader, other_try, was_around) in unsound {
+        for (leader, other_try, failed) in unsound {
             self.end_tunnel(cx, leader, None);
-            other_try.into_iter().for_each(|path| self.open(cx, leader, path, !was_around));
+            other_try.into_iter().for_each(|path| self.open(cx, leader, path, Some(failed)));
         }
     }
 
@@ -231,7 +251,7 @@ impl Caller {
     fn way_for(&mut self, cx: &mut Context, id: PartitionId) -> Option<FarEnd> {
         let leader = cx.replicas.image().partition(id)?.leader.filter(|_| !self.is_resting)?;
         let Some(tunnel) = self.tunnels.get(&leader) else {
-            self.open(cx, leader, path_to(leader, cx.replicas)?, false);
+            self.open(cx, leader, path_to(leader, cx.replicas)?, None);
             return None;
         };
         let is_write = self.jobs.front().is_some_and(|it| matches!(it.kind, Kind::Write { .. }));
@@ -308,10 +328,17 @@ impl Caller {
 
 impl Callers {
     pub fn new(seed: u64) -> Self {
-        let (owners, unanswered_bytes, progressed, crowded, has_new_room) = Default::default();
+        let (owners, unanswered_bytes, progressed, crowded, has_new_room, network) = Default::default();
         // An answer to an earlier run must not pass for one to this.
-        let books =
-            Books { next_tunnel: seed >> 1, owners, unanswered_bytes, progressed, crowded, has_new_room };
+        let books = Books {
+            next_tunnel: seed >> 1,
+            owners,
+            unanswered_bytes,
+            progressed,
+            crowded,
+            has_new_room,
+            network,
+        };
         Self { all: FxHashMap::default(), busy: BTreeSet::new(), books, review_at: None }
     }
 
@@ -345,6 +372,10 @@ impl Callers {
 }
 
 impl Api {
+    pub fn handle_round_trip(&mut self, round_trip: RoundTrip) {
+        self.gateway.callers.books.network = 2 * round_trip.usual;
+    }
+
     /// Whether a request for these partitions is to be passed on, if its client may have been shown a gateway.
     ///
     /// A connection that has used a tunnel goes on so, even to this broker: a leader would take its own batches for those of an older one.
@@ -380,7 +411,8 @@ impl Api {
                 && (caller.is_some() || is_needed())
     }
 
-    pub(crate) fn pass_on(&mut self, now: Now, job: Job, replicas: &ReplicaHandle) {
+    pub(crate) fn pass_on(&mut self, now: Now, mut job: Job, replicas: &ReplicaHandle) {
+        job.allow_for(self.gateway.callers.books.network);
         mark!("api: a gateway passes a request on");
         let (callers, connection) = (&mut self.gateway.callers, job.to.connection);
         if let Entry::Vacant(vacancy) = callers.all.entry(connection) {

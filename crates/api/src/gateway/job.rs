@@ -262,6 +262,10 @@ impl Job {
         matches!(self.kind, Kind::Write { timeout: None, .. })
     }
 
+    pub(super) fn allow_for(&mut self, network: Duration) {
+        (self.patient_until, self.due) = (self.patient_until + network, self.due + network);
+    }
+
     /// A write is held back behind others that make progress. To fail it would only bring it again.
     pub(super) fn wait_on(&mut self, now: Moment) {
         self.patient_until = self.patient_until.max((now + PATIENCE).min(self.expires));

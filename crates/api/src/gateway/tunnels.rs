@@ -17,7 +17,6 @@ use shoal_partitions::{Balance, ConnectionId, Message, ReplicaHandle};
 
 use super::FarEnd;
 use super::admission::Admission;
-use super::callers::OPEN_TIMEOUT;
 use super::lateness::Lateness;
 use crate::client_presence::Point;
 use crate::connections::ANONYMOUS;
@@ -34,7 +33,8 @@ pub(super) struct Tunnels {
     all: BTreeMap<ConnectionId, Tunnel>,
     named: BTreeMap<(BrokerId, u64), ConnectionId>,
     /// By its gateway's clock and then by ours, when each client connected. All its tunnels must agree on that, however long their openings took.
-    openings: Recent<(BrokerId, SocketAddr, i64), i64, MOST_TUNNELS>,
+    /// With ours goes the patience that the gateway had for that opening.
+    openings: Recent<(BrokerId, SocketAddr, i64), (i64, i64), MOST_TUNNELS>,
     next_id: ConnectionId,
     next_pass: u64,
     /// Of [`MOST_BYTES`].
@@ -129,7 +129,9 @@ impl Api {
         let found = tunnels.named.get(&(from.broker, from.tunnel)).map(|id| (*id, tunnels.all.get_mut(id)));
         let Some((id, Some(tunnel))) = found else {
             return match said {
-                ToTunnel::Open { client, at } => self.open_tunnel(now, from, client, at),
+                ToTunnel::Open { client, at, patience_us } => {
+                    self.open_tunnel(now, from, client, at, patience_us)
+                }
                 ToTunnel::Ask { .. } => self.tell_gateway(from, FromTunnel::Closed { begun: None }),
                 ToTunnel::Hurry(_) | ToTunnel::Present | ToTunnel::Close | ToTunnel::Wanted { .. } => {}
             };
@@ -155,7 +157,7 @@ impl Api {
         self.run_tunnel(now, id, replicas);
     }
 
-    fn open_tunnel(&mut self, now: Now, end: FarEnd, client: TunnelClient, sent_at: i64) {
+    fn open_tunnel(&mut self, now: Now, end: FarEnd, client: TunnelClient, sent_at: i64, patience_us: i64) {
         let tunnels = &mut self.gateway.tunnels;
         if !self.registered || tunnels.all.len() >= MOST_TUNNELS {
             return;
@@ -165,9 +167,10 @@ impl Api {
         let key = (end.broker, client.address, client.opened);
         let latest = now.at.micros() - (sent_at - client.opened);
         // The gateway uses no tunnel whose opening took longer.
-        let is_sound = |known: &i64| *known < latest + OPEN_TIMEOUT.as_micros() as i64;
-        let connected = tunnels.openings.get(&key).copied().filter(is_sound).unwrap_or(latest);
-        tunnels.openings.insert(key, connected);
+        let is_sound = |&(known, patience_us): &(i64, i64)| known < latest + patience_us;
+        let known = tunnels.openings.get(&key).copied().filter(is_sound);
+        let opening @ (connected, _) = known.unwrap_or((latest, patience_us));
+        tunnels.openings.insert(key, opening);
         tunnels.sweep_at.get_or_insert(now.at + BETWEEN_SWEEPS);
         tunnels.named.insert((end.broker, end.tunnel), id);
         let (waiting, delayed, begun, running, bytes, hurried, is_ending) = Default::default();

@@ -256,6 +256,22 @@ fn no_part_of_a_send_is_stored_while_another_that_was_stored_in_part_is_to_come_
 }
 
 #[test]
+fn a_tunnel_opens_on_a_network_whose_round_trip_takes_a_second() {
+    let mut cluster = spread(Cluster::new(2).upgraded());
+    let round_trip = shoal_base::RoundTrip::steady(std::time::Duration::from_secs(1));
+    cluster.brokers[0].api.handle_round_trip(round_trip);
+    let client = cluster.connect(0);
+    cluster.silent = true;
+    cluster.send(client, 7, &write(&[1], &small()));
+    // The opening, its answer, and the write.
+    for _ in 0..3 {
+        cluster.wait(500);
+        cluster.deliver_once();
+    }
+    assert_eq!(end(&cluster, 1, 1), 1);
+}
+
+#[test]
 fn the_leader_judges_by_the_rights_of_the_gateways_client() {
     let mut cluster = spread(Cluster::new(2).upgraded());
     // The gateway itself demands nothing.
