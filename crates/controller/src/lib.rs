@@ -32,6 +32,7 @@ mod owed_compactions;
 mod placement;
 mod reassignment;
 mod recovery;
+mod registrations;
 mod repair;
 mod resignation;
 mod routine;
