@@ -24,6 +24,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [histories](histories.md): logs note who wrote each epoch, and leader epochs never fall.
 - [admission-by-delivery](admission-by-delivery.md): a broker takes in what each follower confirms, and why answers alone tell too late of a narrow link.
 - [catching-up](catching-up.md): old data travels as ranges, straight into segments, at a pace that writers set.
+- [returning-rack](returning-rack.md): a rack registers together and rejoins link by link, and the pace no longer learns its own harm.
 - [moves-by-bytes](moves-by-bytes.md): moves are bounded by bytes, leaders by a share, and the scrub by a deadline.
 - [read-path](read-path.md): a fetch loads only what it will serve.
 - [replay-copies](replay-copies.md): why verified bytes cost two copies, and how groups that replay together share the first.
@@ -59,6 +60,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [cost-of-the-later-fixes](cost-of-the-later-fixes.md): what the fixes after 0.3.0 cost, on three loads.
 - [default-bounds](default-bounds.md): each default bound beside the brief's size, and the three that have no room.
 - [producer-budget](producer-budget.md): forgetting producers without storing a retry twice, and what else grows.
+- [forgotten-producers](forgotten-producers.md): how a forgotten producer shows that its batch overtakes none, if it cannot bear a refusal.
 - [full-disks](full-disks.md): keeping the room that it takes to make room.
 - [compaction](compaction.md): in slices, beside the old segments, and in one copy however many keys there are.
 - [generations](generations.md): giving records up begins a generation, so that compacted copies keep the same holes.
@@ -79,6 +81,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [event-loops](event-loops.md): two plain loops, and no async runtime.
 - [gathering](gathering.md): why a busy broker sleeps between turns.
 - [gathering-on-demand](gathering-on-demand.md): it sleeps only while something is short, and why nine busy brokers gain little from that.
+- [packets-follow-records](packets-follow-records.md): packets by kind, their floor for stock clients, and gaps on links and between trickles while the network queues.
 - [resting-between-syncs](resting-between-syncs.md): a thread that waits for its own syncs never looked busy, and what a beat buys.
 - [end-to-end-latency](end-to-end-latency.md): an empty answer just before a commit cost the next fetch a round trip.
 - [spread-tickles](spread-tickles.md): what sets the p99 and the longest wait of a rack's loss, and a back-off that two resets at once cause.

@@ -3,7 +3,7 @@
 Each has a file that tells how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. A bug's kind is (A) lost data, (B) a wrong answer,
 (C) a crash or hang, (D) a security hole, or (E) another broken promise. What is left of each is under [Known issues](../../docs/known-issues.md).
 
-## Fixed (883)
+## Fixed (887)
 
 - **Lost data:** [a-seed-outvotes-a-survivor](a-seed-outvotes-a-survivor.md), [abandoned-request](abandoned-request.md),
   [another-kafka-brokers-retention-empties-the-copy](another-kafka-brokers-retention-empties-the-copy.md),
@@ -118,6 +118,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [promotion-expires-the-input-that-was-held](promotion-expires-the-input-that-was-held.md),
   [promotion-trims-a-held-tiered-input](promotion-trims-a-held-tiered-input.md),
   [quiet-kafkajs-loses-confirmed-records](quiet-kafkajs-loses-confirmed-records.md),
+  [quiet-kafkajs-loses-records-before-the-raise](quiet-kafkajs-loses-records-before-the-raise.md),
   [quiet-producer-loses-confirmed-records](quiet-producer-loses-confirmed-records.md),
   [raise-leaves-compaction-unlimited](raise-leaves-compaction-unlimited.md), [read-error-while-setting-aside](read-error-while-setting-aside.md),
   [read-errors-for-a-moment](read-errors-for-a-moment.md), [read-seek-is-lost-in-a-promotion](read-seek-is-lost-in-a-promotion.md),
@@ -350,8 +351,9 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [drain-of-a-live-broker-never-ends](drain-of-a-live-broker-never-ends.md), [drain-waits-for-ever](drain-waits-for-ever.md),
   [emptied-batch-makes-old-kafka-python-throw](emptied-batch-makes-old-kafka-python-throw.md),
   [explicit-franz-go-waits-after-each-abort](explicit-franz-go-waits-after-each-abort.md), [far-admin-row-times-out](far-admin-row-times-out.md),
-  [few-files](few-files.md), [folder-object-stops-all-emptying](folder-object-stops-all-emptying.md), [follow-after-grow](follow-after-grow.md),
-  [follow-recreated](follow-recreated.md), [follower-strands-a-consumer-of-uploaded-records](follower-strands-a-consumer-of-uploaded-records.md),
+  [far-leaders-are-out-of-a-gateways-reach](far-leaders-are-out-of-a-gateways-reach.md), [few-files](few-files.md),
+  [folder-object-stops-all-emptying](folder-object-stops-all-emptying.md), [follow-after-grow](follow-after-grow.md), [follow-recreated](follow-recreated.md),
+  [follower-strands-a-consumer-of-uploaded-records](follower-strands-a-consumer-of-uploaded-records.md),
   [forced-leader-at-a-standby-bars-its-promotion](forced-leader-at-a-standby-bars-its-promotion.md),
   [full-follower-takes-the-overhang](full-follower-takes-the-overhang.md), [full-reads](full-reads.md),
   [full-store-is-never-emptied-after-a-restart](full-store-is-never-emptied-after-a-restart.md), [full-then-retention](full-then-retention.md),
@@ -467,7 +469,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [broker-without-authorities-cannot-use-s3](broker-without-authorities-cannot-use-s3.md), [busy-controller-is-deposed](busy-controller-is-deposed.md),
   [busy-log-starves-scrub](busy-log-starves-scrub.md), [busy-partition-never-catches-up](busy-partition-never-catches-up.md),
   [busy-standby-has-whole-transactions](busy-standby-has-whole-transactions.md), [candidate-helps-its-rival](candidate-helps-its-rival.md),
-  [catching-up-buries-live-writes](catching-up-buries-live-writes.md),
+  [catching-up-buries-live-writes](catching-up-buries-live-writes.md), [catching-up-climbs-on-its-own-harm](catching-up-climbs-on-its-own-harm.md),
   [clean-stop-is-not-believed-of-a-moved-folder](clean-stop-is-not-believed-of-a-moved-folder.md), [closed-window-resets](closed-window-resets.md),
   [command-config-changes-passwords-that-clients-take](command-config-changes-passwords-that-clients-take.md),
   [commit-stays-torn-below-the-minimum](commit-stays-torn-below-the-minimum.md), [compaction-never-fits](compaction-never-fits.md),
@@ -537,7 +539,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [pauses-put-off-the-rebuild](pauses-put-off-the-rebuild.md), [pinned-id-dead-end](pinned-id-dead-end.md), [placement-leaves-a-gap](placement-leaves-a-gap.md),
   [promise-beyond-the-end](promise-beyond-the-end.md), [proxy-needs-dns](proxy-needs-dns.md), [proxy-reload](proxy-reload.md),
   [quick-guessing](quick-guessing.md), [quiet-batches-pin-whole-frames](quiet-batches-pin-whole-frames.md),
-  [quiet-producer-dies-at-a-new-replica](quiet-producer-dies-at-a-new-replica.md), [quiet-topic-outstays-segment-ms](quiet-topic-outstays-segment-ms.md),
+  [quiet-producer-dies-at-a-new-replica](quiet-producer-dies-at-a-new-replica.md), [quiet-sarama-fails-its-sends](quiet-sarama-fails-its-sends.md),
+  [quiet-topic-outstays-segment-ms](quiet-topic-outstays-segment-ms.md),
   [quota-of-a-crowd-holds-back-another-client](quota-of-a-crowd-holds-back-another-client.md), [rare-hiccups](rare-hiccups.md),
   [ready-though-out-of-sync-not-found-slow](ready-though-out-of-sync-not-found-slow.md), [reassignment-undone](reassignment-undone.md),
   [record-deleted-before-its-upload-is-never-erased](record-deleted-before-its-upload-is-never-erased.md),
@@ -611,13 +614,12 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [refused-voter-cannot-stand-in](refused-voter-cannot-stand-in.md), [two-of-three-return-in-vain](two-of-three-return-in-vain.md),
   [wiped-plus-dead-stops](wiped-plus-dead-stops.md).
 
-## There was no time for these (57)
+## There was no time for these (54)
 
 - **Lost data:** [clone-with-its-memory-is-the-original](clone-with-its-memory-is-the-original.md),
   [given-up-change-undoes-a-later-one](given-up-change-undoes-a-later-one.md),
   [last-delivery-follows-another-bad-job](last-delivery-follows-another-bad-job.md),
   [position-without-an-epoch-skips-new-records](position-without-an-epoch-skips-new-records.md),
-  [quiet-kafkajs-loses-records-before-the-raise](quiet-kafkajs-loses-records-before-the-raise.md),
   [reverted-machine-stays-trusted](reverted-machine-stays-trusted.md), [rollback-unseen](rollback-unseen.md),
   [send-straddles-a-gateway-that-returns](send-straddles-a-gateway-that-returns.md),
   [stock-client-repeats-a-deletion-unnoticed](stock-client-repeats-a-deletion-unnoticed.md),
@@ -629,7 +631,6 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [broker-exits-for-lost-decisions](broker-exits-for-lost-decisions.md),
   [cut-off-leader-with-a-longer-log-is-elected-again](cut-off-leader-with-a-longer-log-is-elected-again.md),
   [deleted-segments-wait-for-a-checkpoint-without-room](deleted-segments-wait-for-a-checkpoint-without-room.md),
-  [far-leaders-are-out-of-a-gateways-reach](far-leaders-are-out-of-a-gateways-reach.md),
   [helm-rollback-stops-brokers-that-were-not-drained](helm-rollback-stops-brokers-that-were-not-drained.md),
   [hung-follower-beside-a-restarted-leader](hung-follower-beside-a-restarted-leader.md), [leader-must-compact-first](leader-must-compact-first.md),
   [moved-coordinator-strands-librdkafka](moved-coordinator-strands-librdkafka.md), [no-controller-unexplained](no-controller-unexplained.md),
@@ -651,14 +652,14 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [follower-stays-out-while-links-are-full](follower-stays-out-while-links-are-full.md), [frozen-rack-loses-leaders](frozen-rack-loses-leaders.md),
   [innocent-connections-are-closed](innocent-connections-are-closed.md), [kafkajs-reads-across-racks](kafkajs-reads-across-racks.md),
   [large-batches-outlast-narrow-links](large-batches-outlast-narrow-links.md), [newcomer-waits-behind-a-flood](newcomer-waits-behind-a-flood.md),
-  [overload-on-far-links-stops-light-writers](overload-on-far-links-stops-light-writers.md), [quiet-sarama-fails-its-sends](quiet-sarama-fails-its-sends.md),
+  [overload-on-far-links-stops-light-writers](overload-on-far-links-stops-light-writers.md),
   [refused-first-batch-is-forgotten-in-a-restart](refused-first-batch-is-forgotten-in-a-restart.md),
   [restless-producer-of-kafka-stops-cuts](restless-producer-of-kafka-stops-cuts.md),
   [slow-journal-costs-a-follower-its-place](slow-journal-costs-a-follower-its-place.md), [stock-clients-wait-a-minute](stock-clients-wait-a-minute.md),
   [topic-replicas-pins-two-replicas-to-one-rack](topic-replicas-pins-two-replicas-to-one-rack.md),
   [topic-replicas-takes-back-a-leave-to-stop](topic-replicas-takes-back-a-leave-to-stop.md), [upload-outlasts-its-topic](upload-outlasts-its-topic.md).
 
-## No test shows these yet (35)
+## No test shows these yet (36)
 
 - **Lost data:** [backup-of-the-last-second-passes-for-a-move](backup-of-the-last-second-passes-for-a-move.md),
   [stale-majority-on-zookeeper-misleads-a-mirror](stale-majority-on-zookeeper-misleads-a-mirror.md).
@@ -667,6 +668,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [healthy-while-nothing-commits](healthy-while-nothing-commits.md), [idle-librdkafka-undoes-a-later-commit](idle-librdkafka-undoes-a-later-commit.md),
   [list-names-a-transaction-twice](list-names-a-transaction-twice.md),
   [namesakes-of-kafka-python-list-some-groups](namesakes-of-kafka-python-list-some-groups.md), [replicas-of-0-4-0-stay-wrong](replicas-of-0-4-0-stay-wrong.md),
+  [take-over-commits-an-unfinished-transaction](take-over-commits-an-unfinished-transaction.md),
   [two-histories-still-share-an-epoch](two-histories-still-share-an-epoch.md).
 - **Crashes and hangs:** [arriving-replica-mends-without-end](arriving-replica-mends-without-end.md),
   [groups-stand-amid-dense-faults](groups-stand-amid-dense-faults.md), [groups-wait-long-under-repeated-faults](groups-wait-long-under-repeated-faults.md),
