@@ -36,9 +36,17 @@ After a round of more than 0.25 ms of work, the thread rests for twice the exces
 | **Twice the excess** | That light load has 2.9 and 3.9 ms against 2.2 and 2.8, on a slow moment of the machine. There is one stable state. |
 | Counting the syncs as busy time in the shortage | Not built. A thread on a slow volume would never reach the hand-over, which takes a third off its wait. |
 
-## The goal of 80 µs is not shown
+## The goal of 80 µs is missed
 
-Scaled by the first row of the table to the yardstick's 119 µs, this step gives 87 to 97 there, with a median of 12 or 13 ms. A beat of 2 ms would give 78, with a median of just over 14. **Those are estimates.** The p99 could not be judged on this machine.
+The same six brokers later took three turns of 3 s, on a fuller machine. The last build also has the other changes that had landed by then (`967bd31c5`).
+
+| | CPU a record, µs | Median, ms | p99 |
+|---|--:|--:|--:|
+| 0.4.0, with link-time optimization | 87, 87, 79 | 13.1, 13.2, 14.1 | 18, 30, 23 |
+| Before | 115, 121, 112 | 11.6, 11.4, 15.3 | 22, 20, 42 |
+| After | 94, 103, 99 | 11.9, 12.7, 13.1 | 22, 28, 25 |
+
+Scaled to the yardstick's 119 µs, the two tables give 87 to 101 there, with a median of 12 or 13 ms. A beat of 2 ms would give 78, with a median of just over 14. **Those are estimates.** The p99 could not be judged on this machine.
 
 On three brokers, beats of 1, 1.5 and 2 ms took 113, 85 and 72 µs. That is 30 µs for each record and 0.4 ms for each round, of which the sync is a quarter. Most of the rest is our own code, which takes five times as long
 for a record as on a full broker. We take it that each round finds the caches and the branch predictor cold, but the machine has no counters.
