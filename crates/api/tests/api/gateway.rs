@@ -10,10 +10,15 @@ use shoal_records::Codec;
 use crate::cluster::{Client, Cluster, TOPIC, frame_from, partition};
 use crate::locked::{allowing, origin};
 use crate::produce::outcomes;
-use crate::requests::{batch, fetch, fetched, produce, small, topic};
+use crate::requests::{batch, fetch, fetched, produce, topic};
 use crate::samples::{add, of};
+use crate::split_sends::WITHOUT_ID;
 
 const TIMED_OUT: i16 = 7;
+
+fn small() -> NewBatch {
+    batch(&[1], 100, Codec::None, Some(WITHOUT_ID))
+}
 
 /// Brokers 0 and 1 each lead the partition of their number.
 fn spread(mut cluster: Cluster) -> Cluster {
@@ -96,6 +101,15 @@ fn a_gateway_has_each_batch_stored_by_its_leader_and_in_order() {
 }
 
 #[test]
+fn a_write_with_the_bytes_of_an_old_kafka_python_is_not_passed_on() {
+    let mut cluster = spread(Cluster::new(2).upgraded());
+    for version in [6, 7] {
+        let refused = outcomes(&cluster.ask(0, version, &write(&[1], &crate::requests::small())));
+        assert_eq!(refused, [(ErrorCode::NotLeaderOrFollower.code(), -1)]);
+    }
+}
+
+#[test]
 fn a_client_that_is_taken_for_kafkajs_is_served_in_its_own_versions() {
     let mut cluster = spread(Cluster::new(2).upgraded());
     let client = cluster.connect(0);
@@ -126,7 +140,7 @@ fn writes_that_reach_a_deposed_leader_go_on_to_the_next_once_and_in_order() {
 #[test]
 fn a_batch_in_doubt_is_repeated_only_if_it_has_a_sequence() {
     let numbered = Sequence { producer: 7, epoch: 0, first: 0, last: 0 };
-    for (sequence, is_confirmed) in [(None, false), (Some(numbered), true)] {
+    for (sequence, is_confirmed) in [(Some(WITHOUT_ID), false), (Some(numbered), true)] {
         let mut cluster = spread(Cluster::new(2).upgraded());
         let client = cluster.connect(0);
         cluster.call(client, 7, &write(&[1], &small()));
@@ -177,6 +191,71 @@ fn a_write_that_wants_no_answer_is_passed_on_after_its_client_has_gone() {
 }
 
 #[test]
+fn a_write_that_was_stuck_on_its_way_to_the_leader_is_stored_only_if_its_client_is_still_there() {
+    for is_gone in [false, true] {
+        let mut cluster = spread(Cluster::new(2).upgraded());
+        let client = cluster.connect(0);
+        cluster.call(client, 7, &write(&[1], &small()));
+        cluster.silent = true;
+        cluster.send(client, 7, &write(&[1], &small()));
+        cluster.wait(300);
+        is_gone.then(|| cluster.hang_up(client));
+        cluster.wait(300);
+        cluster.silent = false;
+        cluster.wait(100);
+        assert_eq!(end(&cluster, 1, 1), 2 - i64::from(is_gone));
+    }
+}
+
+#[test]
+fn a_write_waits_for_a_full_follower_beyond_its_gateways_usual_patience() {
+    let mut cluster = spread(Cluster::new(2).upgraded());
+    let client = cluster.connect(0);
+    cluster.call(client, 7, &write(&[1], &small()));
+    let owe = |cluster: &mut Cluster, owed| {
+        let balance = shoal_partitions::Balance { owed, limit: 1 << 20, ..Default::default() };
+        cluster.brokers[1].api.update_balances(|all| *all = vec![(shoal_base::BrokerId(0), balance)]);
+    };
+    owe(&mut cluster, 1 << 20);
+    cluster.send(
+        client,
+        7,
+        &write(&[1], &batch(&[1], 100_000, Codec::None, Some(WITHOUT_ID))).with_timeout_ms(30_000),
+    );
+    cluster.wait(10_000);
+    assert_eq!((end(&cluster, 1, 1), answer(&mut cluster, client)), (1, None));
+    let light = cluster.connect(0);
+    assert_eq!(outcomes(&cluster.call(light, 7, &write(&[1], &small()))), [(0, 1)]);
+    owe(&mut cluster, 0);
+    cluster.wait(100);
+    assert_eq!(answer(&mut cluster, client).unwrap(), [(0, 2)]);
+}
+
+#[test]
+fn no_part_of_a_send_is_stored_while_another_that_was_stored_in_part_is_to_come_again() {
+    let mut cluster = spread(Cluster::new(3).upgraded());
+    let client = cluster.connect(0);
+    leaders(&mut cluster, client, 6);
+    let send = |cluster: &mut Cluster, indexes: &[i32], value: &[u8]| {
+        let mut builder = shoal_records::BatchBuilder::default();
+        builder.push(1, Some(b"k"), Some(value));
+        let batch = builder.finish(Codec::None, Some(Sequence { producer: 7, epoch: 0, first: 0, last: 0 }));
+        cluster.send(client, 7, &write(indexes, &batch).with_timeout_ms(30_000));
+        cluster.wait(3200);
+        Vec::from_iter(answer(cluster, client).unwrap().into_iter().map(|it| it.0 == 0))
+    };
+    let before = cluster.image.partition(partition(1)).unwrap().clone();
+    let (epoch, version) = (before.epoch.next(), before.version + 1);
+    let leaderless = shoal_metadata::Partition { leader: None, epoch, version, ..before };
+    cluster.commit([Record::PartitionChanged(partition(1), leaderless)]);
+    assert_eq!(send(&mut cluster, &[0, 1], b"first"), [true, false]);
+    cluster.elect(1, 1);
+    assert_eq!(send(&mut cluster, &[0, 2], b"second"), [false, false]);
+    assert_eq!(send(&mut cluster, &[0, 1], b"first"), [true, true]);
+    assert_eq!([end(&cluster, 0, 0), end(&cluster, 0, 2)], [1, 0]);
+}
+
+#[test]
 fn the_leader_judges_by_the_rights_of_the_gateways_client() {
     let mut cluster = spread(Cluster::new(2).upgraded());
     // The gateway itself demands nothing.
@@ -199,7 +278,7 @@ fn a_write_is_charged_once_to_its_clients_quota_at_the_gateway() {
     let mut cluster = spread(Cluster::new(2).upgraded());
     let anyone = QuotaEntity { user: EntityName::Default, client_id: EntityName::Default };
     cluster.commit([Record::QuotasChanged(Box::new(anyone), [std::num::NonZero::new(1000), None])]);
-    let large = write(&[1], &batch(&[1], 20_000, Codec::None, None));
+    let large = write(&[1], &batch(&[1], 20_000, Codec::None, Some(WITHOUT_ID)));
     assert!(cluster.ask(0, 7, &large).throttle_time_ms > 5000);
     assert_eq!(cluster.ask(1, 7, &write(&[1], &small())).throttle_time_ms, 0);
 }
