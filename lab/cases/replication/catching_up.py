@@ -1,15 +1,18 @@
 """Replicas that catch up under load."""
 
 import os
+import random
 import struct
 import subprocess
 import threading
 import time
 
+from confluent_kafka import Producer
 from shoal_rig.codec import NO_ANSWER, about, batch, string
+from shoal_rig.network import Switch
 from shoal_rig.shell import sh, until
 from support.commands import succeeds
-from support.placement import place, place_with_configs
+from support.placement import place, place_partitions, place_with_configs, stock
 from support.requests import in_sync
 from support.rig import FAULT, ask, case, connect, frame
 
@@ -139,3 +142,30 @@ def batch_outlasts_link(cluster):
         time.sleep(1)
     if not until(60, lambda: 3 in in_sync("t")):
         return "after 60 s the follower has still not got the batch, and is out of sync"
+
+
+@case(fails="MB were copied in 30 s", flaky=True, in_memory=True)
+def catching_up_crawls_on_far_links(cluster):
+    """An emptied broker copies 300 MB beside a light writer. The links are idle, and their round trips wander between
+    100 and 300 ms. In the control they take 10 ms."""
+    switch, dice = Switch(cluster.folder), random.Random(1)
+    cluster.wire(3, lambda a, b: (100 if FAULT else 10) * (a != b))
+    cluster.grow(3)
+    place_partitions(cluster, "t", *[[1, 2, 3]] * 6)
+    producer = Producer(stock(cluster))
+    for number in range(3000):
+        producer.produce("t", b"v" * 100_000, partition=number % 6)
+    assert producer.flush(100) == 0
+
+    def write_and_wander():
+        for number in range(3000):
+            producer.produce("t", b"w", partition=number % 6), time.sleep(0.02)
+            if FAULT and number % 8 == 0:
+                switch.set_round_trips(lambda a, b, ms=dice.uniform(100, 300): ms * bool(a and b))
+
+    def copied_mb():
+        return int(subprocess.run(["du", "-sm", cluster.data(3)], capture_output=True).stdout.split()[0])
+
+    threading.Thread(target=write_and_wander, daemon=True).start()
+    cluster.stop(3), cluster.wipe(3), time.sleep(6), cluster.start(3), time.sleep(2)
+    return not until(28, lambda: copied_mb() >= 250) and f"only {copied_mb()} MB were copied in 30 s"
