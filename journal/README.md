@@ -252,6 +252,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [check-of-tools-0.5.0](check-of-tools-0.5.0.md): an independent one of backups, restores, tiered storage, upgrades and maintenance.
 - [check-of-the-core-0.5.0](check-of-the-core-0.5.0.md): a second check of the core, with days that pass, and three bugs of producers that a log does not know.
 - [check-of-the-limits](check-of-the-limits.md): an independent one of the fixes for slow networks, overload and forgotten producers.
+- [check-of-the-changes-for-speed](check-of-the-changes-for-speed.md): an independent one on congested links, with an upgrade, and a slow catch-up on far ones.
 - [load-generator](load-generator.md): thousands of producers, with every record checked.
 - [harder-target](harder-target.md): one command for dense brokers in three zones, and what its runs showed.
 - [independent-check](independent-check.md): real clients under random faults, the duplicates that only they showed, and a deadlock in librdkafka.
