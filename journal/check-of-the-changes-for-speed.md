@@ -16,6 +16,7 @@ No metric shows a gap or a spaced response, so it is only inferred that those pa
 | Six brokers at 450 µs a packet, 17 faults and a rolling upgrade from 0.5.0, with the version raised | All 43 checks with cases held, for 386,000 writes and a flood of 817,000. |
 | Six at 400 µs, with transactions and pinned deciders, 29 faults | All 54 held. |
 | Three at 250 µs, with transactions and 22 faults. Each was also paused for 250 ms every second or two, which brought I/O threads. | All 37 short checks held. |
+| Four at 400 µs, with those pauses, 10 faults and an upgrade | All 29 short checks held. |
 | Nine at 900 µs, 28 faults | The network collapsed, and 11 checks failed. See below. |
 | 120 topics of one to four copies on 12 and 16 brokers, with `placement.peers` from 2 to 6, and with brokers dead or drained | Copies were in different racks, and leaders in every rack. |
 | Twelve brokers, with spikes of 500 to 600 ms at single machines, or of 480 ms at a whole rack afterwards | No rack was fenced. |
