@@ -614,7 +614,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [refused-voter-cannot-stand-in](refused-voter-cannot-stand-in.md), [two-of-three-return-in-vain](two-of-three-return-in-vain.md),
   [wiped-plus-dead-stops](wiped-plus-dead-stops.md).
 
-## There was no time for these (54)
+## There was no time for these (55)
 
 - **Lost data:** [clone-with-its-memory-is-the-original](clone-with-its-memory-is-the-original.md),
   [given-up-change-undoes-a-later-one](given-up-change-undoes-a-later-one.md),
@@ -643,6 +643,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [stuck-thread-cannot-refuse](stuck-thread-cannot-refuse.md), [transactional-producer-hangs-behind-proxies](transactional-producer-hangs-behind-proxies.md).
 - **Security holes:** [user-that-is-deleted-amid-a-drill-stays-at-the-standby](user-that-is-deleted-amid-a-drill-stays-at-the-standby.md).
 - **Other broken promises:** [answered-deletion-bars-the-next](answered-deletion-bars-the-next.md), [broken-hook-stops-brokers](broken-hook-stops-brokers.md),
+  [catching-up-crawls-on-far-links](catching-up-crawls-on-far-links.md),
   [clocks-that-were-always-behind-refuse-right-timestamps](clocks-that-were-always-behind-refuse-right-timestamps.md),
   [cut-off-broker-fails-new-producers-of-franz-go](cut-off-broker-fails-new-producers-of-franz-go.md),
   [deleted-named-topic-stops-the-backup-after-next](deleted-named-topic-stops-the-backup-after-next.md),
