@@ -174,17 +174,10 @@ impl Transactions {
         }
     }
 
-    /// See [`Self::is_waived`].
-    fn may_have_ended_in_part(&self, id: TransactionId) -> bool {
-        self.is_waived && self.committing.contains(&self.all[id].producer)
-    }
-
     pub fn committed(&mut self, id: TransactionId, how: impl FnOnce() -> String) {
-        if self.may_have_ended_in_part(id) {
-            return;
-        }
         let transaction = &mut self.all[id];
         match &transaction.outcome {
+            _ if self.is_waived && self.committing.contains(&transaction.producer) => return,
             Outcome::Open => {
                 broken!(AbortedRead, "{}, but nobody has asked to commit transaction {id}", how())
             }
@@ -299,9 +292,7 @@ impl Transactions {
                         record.offset
                     )
                 };
-                let Write { transaction, redone_as, .. } = self.writes[number];
-                let number =
-                    redone_as.filter(|_| !self.may_have_ended_in_part(transaction)).unwrap_or(number);
+                let number = self.writes[number].redone_as.unwrap_or(number);
                 served.extend((record.offset >= from).then_some((record.offset, number)));
             }
         }
