@@ -15,5 +15,5 @@
 **The cause,** as far as the trace shows. The deposed leader had the previous transaction open, since its marker went to the new leader. The next transaction's write needed no permit there, and joined it. After the take-over that commit ended both.
 [The fix for forced leaders](forced-leader-commits-an-aborted-record.md) remembers only aborts, and needs a coordinator that has lost nothing.
 
-**The check was wrong too.** It waives this after lost records, and had passed the same record a moment before. Then the producer began that work again, and the check took the record for the new transaction's. It now keeps such a record with its original.
-That makes the waiver consistent, and does not make the answer right, so this entry is open.
+**The check sees it only by chance.** It waives this after lost records, and had passed the same record a moment before. Then the producer began that work again, and the check took the record for the new transaction's.
+Keeping such a record with its original made the seed pass. A second reader found that weaker, since it excuses a redone copy too, so it was taken back. Later commits deal that seed other dice, and it has no script yet.

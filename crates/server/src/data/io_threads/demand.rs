@@ -122,7 +122,12 @@ mod tests {
         let mut broker = Broker(Demand::up_to(7), Moment::START, Cpu::default());
         assert_eq!(broker.after(100, 0.4, 0.3), 0);
         assert_eq!(broker.after(1, 0.65, 0.3), 1);
-        assert_eq!(broker.after(100, 0.58, 0.35), 1, "a load at the limit does not flap");
+        let without = (0..100).filter(|_| broker.after(1, 0.58, 0.35) == 0).count();
+        assert_eq!(
+            (without, broker.0.threads),
+            (1, 1),
+            "a load at the limit has one trial, and does not flap"
+        );
         assert_eq!(broker.after(6, 2.5, 0.7), 5);
         assert_eq!(broker.after(6, 20.0, 1.0), 7);
         assert_eq!(broker.after(10, 0.0, 0.0), 7, "a pause takes none away");
