@@ -3,7 +3,7 @@
 Each has a file that tells how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. A bug's kind is (A) lost data, (B) a wrong answer,
 (C) a crash or hang, (D) a security hole, or (E) another broken promise. What is left of each is under [Known issues](../../docs/known-issues.md).
 
-## Fixed (887)
+## Fixed (888)
 
 - **Lost data:** [a-seed-outvotes-a-survivor](a-seed-outvotes-a-survivor.md), [abandoned-request](abandoned-request.md),
   [another-kafka-brokers-retention-empties-the-copy](another-kafka-brokers-retention-empties-the-copy.md),
@@ -515,6 +515,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [killed-upload-outlasts-its-topic](killed-upload-outlasts-its-topic.md), [large-group-cannot-be-restored](large-group-cannot-be-restored.md),
   [large-groups-stop-every-backup](large-groups-stop-every-backup.md), [large-packets-lost](large-packets-lost.md),
   [late-add-of-fenced-heir](late-add-of-fenced-heir.md), [late-heartbeat-undoes-a-subscription](late-heartbeat-undoes-a-subscription.md),
+  [late-heartbeats-put-off-an-election](late-heartbeats-put-off-an-election.md),
   [late-join-fences-a-static-members-successor](late-join-fences-a-static-members-successor.md),
   [late-message-passes-for-a-blackout](late-message-passes-for-a-blackout.md),
   [late-start-aborts-a-later-transaction](late-start-aborts-a-later-transaction.md), [late-start-fences-a-standby](late-start-fences-a-standby.md),

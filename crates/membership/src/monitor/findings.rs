@@ -131,7 +131,8 @@ impl FailureMonitor {
 
         let is_answering = controller.is_some_and(|id| {
             let watch = &self.watches[&id];
-            !watch.is_refused() && watch.silence(now) < VOTER_DARK
+            // Heartbeats from before its death may be in a queue for as long as any other packet.
+            !watch.is_refused() && watch.silence(now) < VOTER_DARK + self.network.longest
         });
         let for_controller = if is_answering { LOST_REPEAT_IF_ANSWERING } else { LOST_REPEAT };
         let announced = &mut self.announced;

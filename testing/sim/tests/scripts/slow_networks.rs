@@ -184,19 +184,30 @@ fn is_anyone_fenced(sim: &Sim) -> bool {
 }
 
 /// The time from the loss of the controller's rack until its fence is committed, after 40 s of a long tail.
-fn time_to_fence_a_rack(brokers: usize, seed: u64) -> Duration {
+/// By then the controller's machine has a queue of that length, which drains after its death.
+fn time_to_fence_a_rack(brokers: usize, seed: u64, queue: Duration) -> Duration {
     let took = Rc::new(Cell::new(Duration::ZERO));
     let result = took.clone();
     script(with_tls(brokers, seed), async move |sim| {
         sim.set_round_trip(ms(60));
         sim.sleep(secs(15)).await;
-        let weather = long_tail(sim, brokers, |_, broker| vec![broker]);
+        let mut weather = Some(long_tail(sim, brokers, |_, broker| vec![broker]));
         sim.expect_throughout(secs(40), "nobody is fenced", || !is_anyone_fenced(sim)).await;
-        let (lost, began) = (sim.rack_of(sim.controller().unwrap()), sim.now());
+        let controller = sim.controller().unwrap();
+        if !queue.is_zero() {
+            weather.take().into_iter().for_each(|it| sim.cancel(it));
+            sim.set_round_trip(ms(60));
+            for tenths in 1..=10 {
+                sim.set_distance(controller, queue * tenths / 10);
+                sim.sleep(ms(300)).await;
+            }
+        }
+        let (lost, began) = (sim.rack_of(controller), sim.now());
         lost.iter().for_each(|&broker| sim.cut_power(broker));
         sim.expect(FAILOVER, "the rack is fenced", || is_anyone_fenced(sim)).await;
         took.set(sim.now() - began);
-        sim.cancel(weather);
+        weather.into_iter().for_each(|it| sim.cancel(it));
+        sim.set_round_trip(ms(60));
         lost.iter().for_each(|&broker| sim.start(broker));
     });
     result.get()
@@ -205,9 +216,17 @@ fn time_to_fence_a_rack(brokers: usize, seed: u64) -> Duration {
 /// The longest spike of a single machine would explain 2.2 s of silence.
 #[test]
 fn a_rack_of_ten_machines_is_not_allowed_the_spikes_of_one() {
-    let mut times = Vec::from_iter((0..7).map(|seed| time_to_fence_a_rack(30, seed)));
+    let mut times = Vec::from_iter((0..7).map(|seed| time_to_fence_a_rack(30, seed, Duration::ZERO)));
     times.sort_unstable();
     assert!(times[3] < secs(2), "{times:?}");
+}
+
+#[test]
+fn heartbeats_that_were_queued_before_a_racks_loss_do_not_put_off_the_election() {
+    let mut times = Vec::from_iter((0..7).map(|seed| time_to_fence_a_rack(30, seed, ms(2000))));
+    times.sort_unstable();
+    println!("FIGURES {times:?}");
+    assert!(times[5] < ms(1500), "{times:?}");
 }
 
 #[test]
@@ -232,7 +251,9 @@ fn a_rack_whose_uplink_has_ever_longer_spikes_is_not_fenced() {
 #[ignore = "a measurement"]
 fn how_soon_a_rack_is_fenced_in_a_long_tail() {
     for brokers in [9, 30, 60, 150] {
-        let mut times = Vec::from_iter((0..11).map(|seed| time_to_fence_a_rack(brokers, seed).as_millis()));
+        let mut times = Vec::from_iter(
+            (0..11).map(|seed| time_to_fence_a_rack(brokers, seed, Duration::ZERO).as_millis()),
+        );
         times.sort_unstable();
         println!("FIGURES {brokers} brokers: {times:?}");
     }
