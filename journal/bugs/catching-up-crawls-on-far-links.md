@@ -8,7 +8,7 @@
 
 **Met:** in one fault.
 
-**Test:** the case of this name.
+**Test:** `catching-up-crawls-on-far-links`.
 
 **Found by:** an independent check of the changes for speed.
 
