@@ -1,5 +1,7 @@
 # Where the time goes
 
+This is 0.5.0. [Its successor ran in turn with it](full-size-in-turn.md).
+
 ## The questions for separate machines
 
 1. At full size (300 brokers, 40,000 partitions of three copies, 4,000 producers, 1.5 million records a second), what does a write wait for, in the calm and while the

@@ -19,6 +19,6 @@ Our reading is that a round trip between two such voters outlasts the limits of 
 
 On separate machines, [300 brokers at 16 times the target's rate](../where-the-time-goes.md#more-load-until-it-breaks) took 12.6 s to elect a controller and 16.8 s to fence a lost rack. Connects between living brokers then often ran into their fixed 500 ms.
 
-**After 0.5.0.** Connects are no longer given up, waits grow by [the measured round trip](../slow-networks.md), and data threads give way to the control thread. That should mend the run of 300 brokers, which was not repeated.
+**After 0.5.0.** Connects are no longer given up, waits grow by [the measured round trip](../slow-networks.md), and data threads give way to the control thread. That mended the run of 300 brokers, which [now elects in 0.7 s](../full-size-in-turn.md#more-load).
 It does not mend the script: a voter takes no measure from a turn that was late itself, so one whose every turn is late stretches nothing. It then also advises a take-over. To try next: count a voter's own gaps between turns as part of its round trip.
 We once listed this as fixed. The script had stopped failing *with its expected words*, since a stricter check of liveness failed first, and we took that for a pass.

@@ -4,10 +4,10 @@
 
 **Feature:** failover. **Title:** At three times the brief's load, a returned rack stays behind.
 
-**What is left:** On 300 brokers from 4.5 million records a second, no broker of a returned rack was in sync within 25 s. At 24 million a fence took 16.8 s.
+**What is left:** On 300 brokers from 4.5 million records a second, no broker of a returned rack is wholly in sync within 25 s.
 
 **Met:** in overload.
 
 **Found by:** an independent check of 0.5.0, which compared the list of known issues with the journal and tried the commands.
 
-[The run at full size](../where-the-time-goes.md) showed it on 0.5.0. It has not been run again since links, admission and [the return itself](../returning-rack.md) were changed.
+[The run at full size](../where-the-time-goes.md) showed it on 0.5.0. There no broker was whole, and at 24 million a fence took 16.8 s. [Now](../full-size-in-turn.md#more-load) that fence takes 1.5 s, and at 4.5 million 92% of the partitions are whole after 26 s. [Windows that jitter keeps small](catching-up-crawls-on-far-links.md) may be the rest.
