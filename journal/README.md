@@ -100,6 +100,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [scale](scale.md): each bottleneck on the way to 300 and 1,000 brokers.
 - [where-the-time-goes](where-the-time-goes.md): the main job at full size, phase by phase, beside the limit of its machines.
 - [full-size-in-turn](full-size-in-turn.md): the same job with 0.5.0 and its successor in turn, packets by kind, and what stands in the way now.
+- [guard-after-0.5.0](guard-after-0.5.0.md): the guard against 0.4.0 and 0.5.0, and the CPU of a record through a rack's loss.
 - [starved-voters](starved-voters.md): why a thousand brokers went without a controller, and elections that get on without CPU.
 - [io-uring](io-uring.md): tried, and removed.
 
