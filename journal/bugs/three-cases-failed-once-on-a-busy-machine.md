@@ -2,9 +2,9 @@
 
 **Status:** open, not reproduced. **Kind:** E.
 
-**Feature:** admin. **Title:** Three cases have each failed once, for no known reason.
+**Feature:** admin. **Title:** Two cases have each failed once, for no known reason.
 
-**What is left:** Three cases of CI have each failed once on a busy machine, and none is traced.
+**What is left:** Two cases of CI have each failed once on a busy machine, and neither is traced.
 
 **Met:** in rare faults.
 
@@ -12,6 +12,8 @@
 
 | Case | How it failed | Idle cores | Later runs |
 |---|---|--:|--:|
-| `objects-wait-for-a-claim-after-a-blackout` | An assertion without words, after 8.8 s. The one that compares the records now has words. | 42% | 18 held |
 | `share-locks-run-out-unless-renewed` | A second delivery's lock of 2 s ran out too. | 0% | 4 held |
 | `stale-broker-of-kafka-keeps-a-short-retention` | A time-out, before any verdict | 16% | 1 held |
+
+**A third has been traced.** `objects-wait-for-a-claim-after-a-blackout` failed again on an idle machine, and then in one of 48 repeats. It read the status the moment that a broker's metric rose, but that broker's report to the controller waits 100 ms first.
+Nothing promises that they agree at once. The case now allows both the 10 s that it allowed the metric, and a second reader found that as strict on all that is promised.

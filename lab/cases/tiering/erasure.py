@@ -187,7 +187,8 @@ def objects_wait_for_a_claim_after_a_blackout(cluster):
         return any("shoal_object_deletions_waiting 1" in cluster.http(broker, "/metrics") for broker in (1, 2, 3))
 
     if FAULT:
-        assert until(10, is_alerted) and "shoal store claim" in cluster.cli("status").stdout
+        # The metric is a broker's own finding, and the status has it once the controller has recorded it.
+        assert until(10, lambda: is_alerted() and "shoal store claim" in cluster.cli("status").stdout), "nobody tells"
         assert "some are due to go" in must(cluster, "store") and cluster.cli("status").stdout.startswith("Degraded")
         assert "nothing was changed" in cluster.cli("store claim", "").stderr
         claim(cluster)
