@@ -11,7 +11,7 @@ import time
 from contextlib import suppress
 
 from confluent_kafka import Consumer, TopicPartition
-from shoal_rig.codec import about, batch, pack
+from shoal_rig.codec import NO_PRODUCER, about, batch, pack
 from shoal_rig.shell import sh, until
 from support.standbys import take_over
 from support.commands import addresses, at_broker, do, put_lines
@@ -138,10 +138,12 @@ def lose_a_marker(cluster, commits=True):
     assert until(30, lambda: committed_values(cluster, "t") == ["kept", "later"] * commits)
 
 
-def fill_tiered(cluster, first, count):
+def fill_tiered(cluster, first, count, writer=None):
+    """Without a `writer` from `new_producer`, a write that is repeated as its leader moves may be stored twice."""
     values = [f"{number:0200}" for number in range(first, first + count)]
-    for value in values:
-        assert put(cluster, "t", batch(b"k", value.encode()))
+    for sequence, value in enumerate(values):
+        numbered = (*writer[:2], sequence) if writer else NO_PRODUCER
+        assert put(cluster, "t", batch(b"k", value.encode(), producer=numbered))
     return values
 
 

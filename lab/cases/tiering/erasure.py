@@ -12,7 +12,7 @@ from support.commands import do, must
 from support.machines import start_all, upgrade_by_full_stop
 from support.paths import OF_VERSION_10
 from support.placement import place
-from support.requests import EARLIEST, offset_at_time, put
+from support.requests import EARLIEST, new_producer, offset_at_time, put
 from support.rig import FAULT, case
 from support.stock_clients import pour
 from support.tiering import TIERED, Relay, await_cold, claim, files_of_partition, fill_tiered, tier, with_store
@@ -175,7 +175,7 @@ def objects_wait_for_a_claim_after_a_blackout(cluster):
     older = set(files_of_partition(store)) if FAULT else set()
     FAULT and cluster.reboot(1, 2, 3)
     start_all(cluster, (1, 2, 3))
-    values += fill_tiered(cluster, 100, 100)
+    values += fill_tiered(cluster, 100, 100, writer=until(20, lambda: new_producer(1)))
     await_cold(cluster, 200)
     assert cluster.read("t") == values, "the records differ"
     assert cluster.healthy(), "it is not Healthy"
