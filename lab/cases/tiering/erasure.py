@@ -170,12 +170,13 @@ def full_store_is_never_emptied_after_a_restart(cluster):
 def objects_wait_for_a_claim_after_a_blackout(cluster):
     """Writes, reads and uploads go on. The status and a metric tell of the deleted topic's objects. The control only restarts."""
     store = with_store(cluster, 3)
+    assert (writer := until(20, lambda: new_producer(1))), "no producer id is given out"
     values = fill_tiered(cluster, 0, 100)
     await_cold(cluster, 100), cluster.end(1, 2, 3, how=signal.SIGTERM)
     older = set(files_of_partition(store)) if FAULT else set()
     FAULT and cluster.reboot(1, 2, 3)
     start_all(cluster, (1, 2, 3))
-    values += fill_tiered(cluster, 100, 100, writer=until(20, lambda: new_producer(1)))
+    values += fill_tiered(cluster, 100, 100, writer)
     await_cold(cluster, 200)
     assert cluster.read("t") == values, "the records differ"
     assert cluster.healthy(), "it is not Healthy"
