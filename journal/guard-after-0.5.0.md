@@ -4,6 +4,27 @@ The goals for `rack-loss-stock` were 80 µs a record with no longer a median, a 
 
 Each comparison had a fresh machine of 32 cores, on which two builds took three turns at the guard's parts, with the newer one's rig and load. The verdict is the guard's own. *Host* is how long the cores waited for their host in a whole turn.
 
+## Against 0.5.0: it fails
+
+`5c2a286ea` went first, on a quiet host. The duel and `keyed` did not run. **The guard names two losses, which are in bold.**
+
+| | | 0.5.0 | New | Goal |
+|---|---|--:|--:|--:|
+| | Host, s | 4, 12, 3 | 3, 26, 5 | |
+| `rack-loss-stock` | CPU a record, µs | 119, 117, 115 | 105, 107, 105 | 80 |
+| | **Median, ms** | 10.3, 10.0, 9.8 | **11.9, 12.7, 12.0** | No longer |
+| | p99, ms | 33, 33, 33 | 35, 38, 37 | 25 |
+| | Longest, ms | 580, 520, 483 | 520, 499, 511 | 500 |
+| | A broker's memory, MB | 192, 178, 183 | 177, 183, 177 | |
+| `many-logs` | CPU a record, µs | 198, 186, 193 | 166, 163, 172 | |
+| | Median, ms | 15.2, 16.1, 15.0 | 14.6, 16.4, 15.7 | |
+| | **p99, ms** | 32, 35, 37 | **31, 46, 45** | |
+| | A broker's memory, MB | 542, 485, 549 | 416, 472, 450 | |
+| `one-record` | Thousands a second | 123, 123, 146 | 134, 134, 146 | |
+
+So a tenth of the CPU was won back, for 2 ms of the median. We take that for [the rests](resting-between-syncs.md), and the p99 of `many-logs` for [the dismissals](dismissing-helpers.md), since their own trials pointed that way. Neither was switched off here.
+The goal was less CPU with no longer a median, so the rests are a trade and not a gain. Whether to keep them is still to be decided, by timing them alone on such a machine.
+
 ## Against 0.4.0: it fails
 
 `a83c817ff` went first. It has [the rests](resting-between-syncs.md), [the dismissals](dismissing-helpers.md) and [the gaps](packets-follow-records.md). **The guard names three losses, which are in bold.**

@@ -18,4 +18,4 @@
 **A third has been traced.** `objects-wait-for-a-claim-after-a-blackout` failed again on an idle machine, and then in one of 48 repeats. It read the status the moment that a broker's metric rose, but that broker's report to the controller waits 100 ms first.
 Nothing promises that they agree at once. The case now allows both the 10 s that it allowed the metric, and a second reader found that as strict on all that is promised.
 Two of 129 repeats on a busier machine then found that the records differed. The case wrote without a producer id, and repeated a write that the returning preferred leader had cut off, so one record was there twice.
-With those writes put off to meet that move, 9 runs of 48 had one twice, and none lacked any. The case now numbers them, and still demands each record exactly once.
+With those writes put off to meet that move, 9 runs of 48 had one twice, and none lacked any. The case now numbers them, and still demands each record exactly once. It then held in all 108 such runs. Other cases that call `fill_tiered` without a writer may share this.
