@@ -1,16 +1,19 @@
 # crawling-leader-once-answered-late
 
-**Status:** open, not reproduced. **Kind:** E.
+**Status:** fixed. **Kind:** E.
 
-**Feature:** failover. **Title:** A leader whose disk crawls has once answered after more than 5 s.
+**Found by:** `a_broker_whose_wal_crawls_is_demoted`, in a run of all tests at `5c2a286ea`, with 8% of the cores idle. Eighty more runs passed that point.
 
-**What is left:** On a busy machine, a leader whose every sync took 2.5 s once left a write unanswered for over 5 s. Nothing was lost.
+**How it showed.** A leader whose every sync took 2.5 s left a write unanswered for over 5 s. Nothing was lost.
 
-**Met:** in rare faults.
+**The cause.** A write has two rounds. The end of the first counted as progress, so the write had to be refused in the second, once the leader's own disk owed a sync for 1.9 s.
+That was timed by the stopwatch for followers, which starts again whenever the data thread is 100 ms late. One such hiccup in the second round left no time for a refusal.
+We infer that this is what the one run met: a script with such a hiccup fails in the same way.
 
-**Found by:** `a_broker_whose_wal_crawls_is_demoted`, in a run of all tests at `5c2a286ea` beside builds and other cases. Eighty more runs, twenty at a time, passed that point.
+**The fix.** A leader remembers for 2.8 s that its own disk owed a sync for longer than a stall explains (2.25 s), by the plain clock. Nothing counts as progress meanwhile, so the write is refused after 2.8 s.
 
-**The cause** is not traced. The write's two rounds take just over 5 s, so it must be refused in the second. `give_up_if_stuck` does that after 2.5 + 1.9 s, which leaves 0.6 s for delays.
-But while a follower's link delivers late, it allows the leader's own disk 2.8 s, and then refuses nothing.
+**A wrong guess.** We first blamed the longer allowance beside a link that delivers late. The same rule now bounds that too.
 
-**A fix to try.** Give the leader's own disk one bound, whatever else makes progress, and script a late link beside the crawling disk.
+**The test.** `write_stalls::so_does_one_that_also_has_a_hiccup` tries eight moments, and failed without the fix.
+
+**The cost.** After a pause of more than 2.25 s, a leader refuses the writes that have waited for 2.8 s, even if it could soon have committed them. That error is retriable.

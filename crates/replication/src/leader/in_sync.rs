@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use shoal_base::failover::MOST_FOLLOWER_LAG;
+use shoal_base::failover::{LONG_JOB, MOST_FOLLOWER_LAG};
 use shoal_base::{Moment, mark};
 use shoal_metadata::{ReplicaState, Task};
 use smallvec::SmallVec;
@@ -277,9 +277,13 @@ impl Leader {
             && own_lag <= WRITE_TIMEOUT
             && counted.clone().any(|(follower, _)| is_queued(follower))
             && counted.clone().all(|(follower, &lag)| lag <= WRITE_TIMEOUT || is_queued(follower));
-        // A leader whose own disk crawls commits now and then, and its writers must still hear within 5 s.
         let has_moved = cx.now.at - self.writes.moved_at <= WRITE_TIMEOUT && own_lag <= WRITE_TIMEOUT * 2 / 3;
-        let makes_progress = is_in_a_queue || has_moved;
+        // A leader whose own disk crawls commits now and then, and its writers must still hear within 5 s. No hiccup excuses that.
+        if self.own.owed_since().is_some_and(|since| cx.now.at - since > LONG_JOB) {
+            self.writes.crawled_at = Some(cx.now.at);
+        }
+        let crawls = self.writes.crawled_at.is_some_and(|at| cx.now.at - at <= WRITE_TIMEOUT);
+        let makes_progress = !crawls && (is_in_a_queue || has_moved);
         mark!("replication: a write waits on while its partition makes progress", if is_overdue && makes_progress);
         self.writes.stuck =
             self.followers.isr_size() < self.followers.safe_isr || is_overdue && !makes_progress;

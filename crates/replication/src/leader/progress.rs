@@ -27,8 +27,11 @@ impl Durability {
 
     /// `None` if it owes nothing.
     pub fn lag(&self, clock: &Stopwatch) -> Option<Duration> {
-        let debts = [self.records.owed, self.high_watermark.owed];
-        debts.into_iter().flatten().map(|(_, since)| clock.since(since)).max()
+        self.owed_since().map(|since| clock.since(since))
+    }
+
+    pub fn owed_since(&self) -> Option<Moment> {
+        [self.records.owed, self.high_watermark.owed].into_iter().flatten().map(|(_, since)| since).min()
     }
 }
 

@@ -21,6 +21,8 @@ pub struct Writes {
     pub confirmed_round: u64,
     /// When a record was last committed.
     pub moved_at: Moment,
+    /// When this broker's own disk last owed a sync for longer than any stall explains.
+    pub crawled_at: Option<Moment>,
     /// Writes have waited too long for any progress, and new ones are refused until that changes.
     pub stuck: bool,
     pub write_stall: WriteStall,

@@ -194,3 +194,25 @@ fn a_leader_whose_own_disk_crawls_answers_a_patient_writer_within_5_s() {
         );
     });
 }
+
+/// After a hiccup it times its followers anew, but not its own disk.
+#[test]
+fn so_does_one_that_also_has_a_hiccup() {
+    for hiccup_ms in (500..4500).step_by(500) {
+        apart(async move |sim| {
+            let (_, mut producer) = written(sim, "t", &[A, B, C]).await;
+            sim.configure_cluster(&[("slow.broker.detection.enable", false.to_string())]).await;
+            sim.sleep(secs(2)).await;
+            sim.delay_jobs(A, JobKind::Wal, ms(2550));
+            producer.request_timeout = secs(30);
+            sim.spawn(async move |sim| {
+                sim.sleep(ms(hiccup_ms)).await;
+                sim.pause_data(A);
+                sim.sleep(ms(200)).await;
+                sim.resume(A);
+            });
+            let answer = sim.timeout(secs(5), producer.try_write_at(A)).await;
+            assert!(answer.is_some(), "a hiccup after {hiccup_ms} ms keeps the answer away");
+        });
+    }
+}
