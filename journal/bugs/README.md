@@ -3,7 +3,7 @@
 Each has a file that tells how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. A bug's kind is (A) lost data, (B) a wrong answer,
 (C) a crash or hang, (D) a security hole, or (E) another broken promise. What is left of each is under [Known issues](../../docs/known-issues.md).
 
-## Fixed (888)
+## Fixed (889)
 
 - **Lost data:** [a-seed-outvotes-a-survivor](a-seed-outvotes-a-survivor.md), [abandoned-request](abandoned-request.md),
   [another-kafka-brokers-retention-empties-the-copy](another-kafka-brokers-retention-empties-the-copy.md),
@@ -476,10 +476,10 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [compaction-of-default-segments-never-fits](compaction-of-default-segments-never-fits.md),
   [copy-of-a-standby-of-kafka-fails](copy-of-a-standby-of-kafka-fails.md), [crash-beside-silent-voter](crash-beside-silent-voter.md),
   [crash-while-starting-costs-trust](crash-while-starting-costs-trust.md), [crawling-leader-answers-too-late](crawling-leader-answers-too-late.md),
-  [cut-off-broker-holds-up-deletions](cut-off-broker-holds-up-deletions.md), [damage-not-read-again](damage-not-read-again.md),
-  [damaged-bundle-stalls-an-erasure](damaged-bundle-stalls-an-erasure.md), [damaged-copy-cannot-lead](damaged-copy-cannot-lead.md),
-  [damaged-log-holds-shared-files](damaged-log-holds-shared-files.md), [dashboard-keeps-old-authority](dashboard-keeps-old-authority.md),
-  [data-dir-list-makes-one-folder](data-dir-list-makes-one-folder.md),
+  [crawling-leader-once-answered-late](crawling-leader-once-answered-late.md), [cut-off-broker-holds-up-deletions](cut-off-broker-holds-up-deletions.md),
+  [damage-not-read-again](damage-not-read-again.md), [damaged-bundle-stalls-an-erasure](damaged-bundle-stalls-an-erasure.md),
+  [damaged-copy-cannot-lead](damaged-copy-cannot-lead.md), [damaged-log-holds-shared-files](damaged-log-holds-shared-files.md),
+  [dashboard-keeps-old-authority](dashboard-keeps-old-authority.md), [data-dir-list-makes-one-folder](data-dir-list-makes-one-folder.md),
   [deleted-batches-fail-new-sends-of-kafkajs](deleted-batches-fail-new-sends-of-kafkajs.md),
   [deleted-promoted-topic-stops-an-older-mirror](deleted-promoted-topic-stops-an-older-mirror.md),
   [deleted-value-never-compacted](deleted-value-never-compacted.md), [deletion-calls-a-sound-store-away](deletion-calls-a-sound-store-away.md),
@@ -615,7 +615,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [refused-voter-cannot-stand-in](refused-voter-cannot-stand-in.md), [two-of-three-return-in-vain](two-of-three-return-in-vain.md),
   [wiped-plus-dead-stops](wiped-plus-dead-stops.md).
 
-## There was no time for these (55)
+## There was no time for these (56)
 
 - **Lost data:** [clone-with-its-memory-is-the-original](clone-with-its-memory-is-the-original.md),
   [given-up-change-undoes-a-later-one](given-up-change-undoes-a-later-one.md),
@@ -631,6 +631,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
 - **Crashes and hangs:** [broken-upgrade-spreads-to-a-broker-that-crashes](broken-upgrade-spreads-to-a-broker-that-crashes.md),
   [broker-exits-for-lost-decisions](broker-exits-for-lost-decisions.md),
   [cut-off-leader-with-a-longer-log-is-elected-again](cut-off-leader-with-a-longer-log-is-elected-again.md),
+  [dead-bystander-ends-a-transactional-kafkajs](dead-bystander-ends-a-transactional-kafkajs.md),
   [deleted-segments-wait-for-a-checkpoint-without-room](deleted-segments-wait-for-a-checkpoint-without-room.md),
   [helm-rollback-stops-brokers-that-were-not-drained](helm-rollback-stops-brokers-that-were-not-drained.md),
   [hung-follower-beside-a-restarted-leader](hung-follower-beside-a-restarted-leader.md), [leader-must-compact-first](leader-must-compact-first.md),
@@ -661,7 +662,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [topic-replicas-pins-two-replicas-to-one-rack](topic-replicas-pins-two-replicas-to-one-rack.md),
   [topic-replicas-takes-back-a-leave-to-stop](topic-replicas-takes-back-a-leave-to-stop.md), [upload-outlasts-its-topic](upload-outlasts-its-topic.md).
 
-## No test shows these yet (37)
+## No test shows these yet (36)
 
 - **Lost data:** [backup-of-the-last-second-passes-for-a-move](backup-of-the-last-second-passes-for-a-move.md),
   [stale-majority-on-zookeeper-misleads-a-mirror](stale-majority-on-zookeeper-misleads-a-mirror.md).
@@ -682,7 +683,6 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
 - **Security holes:** [flood-sidelines-a-broker](flood-sidelines-a-broker.md).
 - **Other broken promises:** [arriving-replica-seems-to-differ](arriving-replica-seems-to-differ.md), [calm-cluster-is-not-calm](calm-cluster-is-not-calm.md),
   [commands-say-the-wrong-words](commands-say-the-wrong-words.md), [controller-begins-many-timelines](controller-begins-many-timelines.md),
-  [crawling-leader-once-answered-late](crawling-leader-once-answered-late.md),
   [erasure-behind-a-damaged-bundle-is-late](erasure-behind-a-damaged-bundle-is-late.md), [folder-outgrows-its-records](folder-outgrows-its-records.md),
   [follower-leaves-as-its-leader-is-demoted](follower-leaves-as-its-leader-is-demoted.md),
   [four-tests-fail-on-a-starved-machine](four-tests-fail-on-a-starved-machine.md), [leader-that-two-cannot-reach-stays](leader-that-two-cannot-reach-stays.md),

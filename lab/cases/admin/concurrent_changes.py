@@ -63,7 +63,7 @@ def pipelined_admin_refused_for_good(cluster):
         collections.defaultdict(lambda: [0, 0]),
         collections.Counter(),
         threading.Event(),
-        time.time(),
+        time.monotonic(),
     )
 
     def work(n):
@@ -75,7 +75,7 @@ def pipelined_admin_refused_for_good(cluster):
                 [ConfigResource("topic", f"t{n}", incremental_configs=[entry])], request_timeout=30
             ).values()
             error = future.exception()
-            seen[int(time.time() - began) // 3 * 3][bool(error)] += 1
+            seen[int(time.monotonic() - began) // 3 * 3][bool(error)] += 1
             error and errors.update([str(error)[:170]])
 
     [threading.Thread(target=work, args=(n,), daemon=True).start() for n in range(workers)]
@@ -110,7 +110,7 @@ def raw_window_refused(cluster):
     cluster.grow(3), cluster.create("t")
     controller = cluster.controller()
     link = connect(controller % 3 + 1, timeout=30)
-    answers, seen, began = link.makefile("rb"), collections.defaultdict(lambda: [0, 0]), time.time()
+    answers, seen, began = link.makefile("rb"), collections.defaultdict(lambda: [0, 0]), time.monotonic()
 
     def change(ms):
         return frame(
@@ -128,11 +128,11 @@ def raw_window_refused(cluster):
     FAULT and threading.Timer(3, stall, (cluster, controller % 3 + 1)).start()
     [link.sendall(change(10**9)) for _ in range(window - 1)]
     n = 0
-    while time.time() < began + 24:
+    while time.monotonic() < began + 24:
         n += 1
         link.sendall(change(10**9 + n))
         data = answers.read(struct.unpack(">i", answers.read(4))[0])
-        seen[int(time.time() - began) // 3 * 3][data[12:14] != b"\0\0"] += 1
+        seen[int(time.monotonic() - began) // 3 * 3][data[12:14] != b"\0\0"] += 1
         time.sleep(0.002)
     return any(it[1] for at, it in seen.items() if at >= 15) and f"[done, refused] by second: {dict(seen)}"
 

@@ -1,5 +1,6 @@
 """A `send()` of KafkaJS that goes to several brokers."""
 
+import json
 import os
 import re
 import subprocess
@@ -313,6 +314,9 @@ def refused_metadata_ends_a_transactional_kafkajs(cluster):
 def loses_records(cluster, transact):
     confirmed = [n for n, said in enumerate(transact("late")) if said == "ok"]
     time.sleep(3)
+    # A producer that has failed may have left its transaction open, and that would hide the others' from the reader.
+    for name in re.findall(r"^(p\d+) +Ongoing", cluster.cli("transaction list").stdout, re.M):
+        assert cluster.cli(f"transaction abort {name}").returncode == 0
     missing = sorted({f"late.{n}.{it}" for n in confirmed for it in range(6)} - set(cluster.read("t")))
     return missing and f"{len(confirmed)} transactions were committed, and {missing} are not in the log"
 
@@ -333,6 +337,20 @@ def send_after_a_refusal_commits_half_a_transaction(cluster):
         cluster.end(1), time.sleep(1), transact("failed"), transact("failed"), cluster.start(1)
         assert until(20, lambda: cluster.http(1, "/readyz"))
     return loses_records(cluster, transact)
+
+
+@case(fails="ECONNREFUSED")
+def dead_bystander_ends_a_transactional_kafkajs(cluster):
+    """P59. A broker is killed that is neither the producer's gateway nor its coordinator. KafkaJS repeats a request as often as by
+    default, but sooner, so that a chance of one in 729 is soon met. In the control the broker stays up."""
+    cluster.grow(3), lay_out(cluster, "t", *[[2, 3, 1]] * 6)
+    name = next(it for it in map("p{}".format, range(99)) if coordinator(cluster, it, 1) == 2)
+    client = {"clientId": names_shown(2)[0], "retry": {"initialRetryTime": 1}}
+    step = kafkajs([2], json.dumps({"transactionalId": name, "client": client, "retry": client["retry"]}))
+    assert step(TRANSACT.format("early")) == "ok"
+    FAULT and cluster.end(1)
+    time.sleep(5)
+    return next((said for _ in range(4000) if (said := step(TRANSACT.format("late"))) != "ok"), None)
 
 
 def wide_sender(cluster, options="{}", brokers=3):

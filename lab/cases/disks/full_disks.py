@@ -143,16 +143,16 @@ def deletion_on_full_disk_hangs(cluster):
         stats = [(task / "stat").read_text().split() for task in Path(f"/proc/{cluster.running[1].pid}/task").iterdir()]
         return next(int(stat[13]) / 100 for stat in stats if stat[1] == "(data)")
 
-    before, began = data_thread_seconds(), time.time()
+    before, began = data_thread_seconds(), time.monotonic()
     cluster.cli("topic delete t --yes")
     answers, alive = [began], True
-    while time.time() < began + 200 and not (time.time() > began + 10 and cluster.write("other", one, 2)):
+    while time.monotonic() < began + 200 and not (time.monotonic() > began + 10 and cluster.write("other", one, 2)):
         try:
-            ask(1, 18, 0, b"", 1), answers.append(time.time()), time.sleep(0.2)
+            ask(1, 18, 0, b"", 1), answers.append(time.monotonic()), time.sleep(0.2)
         except NO_ANSWER:
             alive &= bool(cluster.http(1, "/livez"))
-    silence = max(b - a for a, b in zip(answers, [*answers[1:], time.time()]))
-    verdict = f"{files} files; no answer to ApiVersions for {silence:.0f} s; data thread used {data_thread_seconds() - before:.0f} s of CPU; writes after {time.time() - began:.0f} s; /livez held: {alive}"
+    silence = max(b - a for a, b in zip(answers, [*answers[1:], time.monotonic()]))
+    verdict = f"{files} files; no answer to ApiVersions for {silence:.0f} s; data thread used {data_thread_seconds() - before:.0f} s of CPU; writes after {time.monotonic() - began:.0f} s; /livez held: {alive}"
     return silence > 10 and verdict
 
 

@@ -75,11 +75,11 @@ def busy_log_starves_scrub(cluster):
         assert until(20, lambda: write(partition, "quiet", large))
 
     def load():
-        due = time.time()
+        due = time.monotonic()
         while not done.is_set():
             write(0, "busy", large)
-            due = max(due + pause[0], time.time() - 1)
-            time.sleep(max(0, due - time.time()))
+            due = max(due + pause[0], time.monotonic() - 1)
+            time.sleep(max(0, due - time.monotonic()))
 
     threading.Thread(target=load, daemon=True).start()
 
@@ -98,9 +98,9 @@ def busy_log_starves_scrub(cluster):
     def found():
         return set(re.findall(r" (0-\d+)-\d+\.log is damaged", (cluster.folder / "3.log").read_text()))
 
-    began = time.time()
+    began = time.monotonic()
     until(110, lambda: len(found()) == len(files))
-    count, took, status = len(found()), time.time() - began, cluster.cli("status").stdout.splitlines()[0]
+    count, took, status = len(found()), time.monotonic() - began, cluster.cli("status").stdout.splitlines()[0]
     done.set()
     until(70, lambda: len(found()) == len(files))
     verdict = f"after {took:.0f} s the scrub has found {count} of {len(files)} damaged logs ({status}); with the busy one quiet, {len(found())}"

@@ -40,8 +40,8 @@ def loaded(cluster, size, seconds, slower=None, setting=None):
 @case(in_memory=True)
 def rare_hiccups(cluster):
     """Three equal brokers each pause for 50 ms, about every 15 s."""
-    short, dice, end = loaded(cluster, 3, 85), random.Random(), time.time() + 75
-    while time.time() + (gap := dice.expovariate(3 / 15)) < end:
+    short, dice, end = loaded(cluster, 3, 85), random.Random(), time.monotonic() + 75
+    while time.monotonic() + (gap := dice.expovariate(3 / 15)) < end:
         time.sleep(gap)
         FAULT and cluster.pause(dice.randint(1, 3), 50)
     elections = cluster.events().count("became controller") - 1

@@ -74,7 +74,7 @@ def stop_all_strands_clients(cluster):
     """Upgrades: "stop every broker, and then start the new ones". The control stops them with SIGKILL."""
     everyone, listed = range(1, int(os.environ.get("BROKERS", 3)) + 1), Counter()
     cluster.grow(len(everyone)), cluster.create("t", "--partitions 6")
-    end = time.time() + 100
+    end = time.monotonic() + 100
     for round in range(1, 99):
         settings = {"bootstrap.servers": ",".join(map(host, everyone)), "enable.idempotence": True, "log_level": 0}
         producers, done = [Producer(settings) for _ in range(12)], Event()
@@ -95,10 +95,10 @@ def stop_all_strands_clients(cluster):
         [cluster.start(broker) for broker in everyone]
         assert cluster.healthy()
         done.set(), [thread.join() for thread in threads]
-        late = time.time() + 60
-        if stuck := sum(producer.flush(max(0.1, late - time.time())) > 0 for producer in producers):
+        late = time.monotonic() + 60
+        if stuck := sum(producer.flush(max(0.1, late - time.monotonic())) > 0 for producer in producers):
             return f"in round {round}, {stuck} of 12 producers deliver nothing for 60 s to a Healthy cluster; answers by count of brokers: {dict(listed)}"
-        if time.time() > end:
+        if time.monotonic() > end:
             return None
 
 

@@ -121,7 +121,7 @@ def lone_leader_answers_one_by_one(cluster):
             time.sleep(1)
     cluster.running[2].send_signal(signal.SIGSTOP)
     FAULT and write(mine), producer.poll(0.3), cluster.end(2), time.sleep(10)
-    began = time.time()
+    began = time.monotonic()
     reply = ask(
         1,
         23,
@@ -132,7 +132,7 @@ def lone_leader_answers_one_by_one(cluster):
         + b"".join(struct.pack(">iii", it, -1, 0) for it in mine),
         30,
     )
-    took, _, _ = time.time() - began, reply.take("ii"), reply.string()
+    took, _, _ = time.monotonic() - began, reply.take("ii"), reply.string()
     errors = [error for _ in range(reply.take("i")) if (error := reply.take("hiiq")[0])]
     java = consume()
     return (

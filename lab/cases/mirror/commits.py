@@ -46,13 +46,13 @@ def commit_of_a_running_group_expires_at_the_standby(cluster):
     second, _ = standby(cluster, 200)
     [do(it, "settings set offsets.retention.minutes=2") for it in (cluster, second)]
     assert len(take(reader := member(servers(cluster), **{"enable.auto.commit": False}), 200)) == 200
-    began = time.time()
-    while (passed := int(time.time() - began)) < 105:
+    began = time.monotonic()
+    while (passed := int(time.monotonic() - began)) < 105:
         reader.commit(offsets=[TopicPartition("t", 0, 105 if FAULT else passed)], asynchronous=False), reader.poll(1)
     reader.close(), cluster.end(1, 2, 3), take_over(second)
     assert committed(servers(second))[0] >= 100, "the commit is not copied"
     if until(60, lambda: committed(servers(second))[0] < 0):
-        return f"the commit is gone {time.time() - began - 105:.0f} s after it was last made, and should last for 120 s"
+        return f"the commit is gone {time.monotonic() - began - 105:.0f} s after it was last made, and should last for 120 s"
 
 
 @case(ci=True)

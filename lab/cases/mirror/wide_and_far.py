@@ -93,10 +93,10 @@ def far_standby_of_busy_groups(cluster):
         with suppress(*NO_ANSWER), connect(1, timeout=30) as link:
             find_coordinator(link, "any"), time.sleep(2)
             for offset in range(1000):
-                due, rest = time.time() + 5, pack("i", -1) + string("") + pack("q", -1)
+                due, rest = time.monotonic() + 5, pack("i", -1) + string("") + pack("q", -1)
                 for group in groups:
                     call(link, frame(8, 2, string(f"g{group}") + rest + about("t", pack("q", offset) + string(""))))
-                time.sleep(max(0, due - time.time()))
+                time.sleep(max(0, due - time.monotonic()))
 
     [threading.Thread(target=commit, args=[range(it, count, 4)], daemon=True).start() for it in range(4)]
     time.sleep(10), mirror(addresses(source), standby)

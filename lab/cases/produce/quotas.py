@@ -25,8 +25,8 @@ def quota_evaded(cluster):
     leader, records, stored = locked_three(cluster), batch(b"k", b"v" * 1000, 500), 0
     assert cluster.cli("quota set --for-user good --produce 100000").returncode == 0
     time.sleep(1)
-    end = time.time() + 4
-    while time.time() < end:
+    end = time.monotonic() + 4
+    while time.monotonic() < end:
         stored += len(records) * (
             write_small(login_at(leader, "good", 3), records, timeout_ms=2**31 - 1 if FAULT else 30_000) == 0
         )

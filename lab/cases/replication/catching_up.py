@@ -42,12 +42,12 @@ def busy_partition_never_catches_up(cluster):
     request = frame(0, 3, struct.pack(">hhi", -1, -1, 5000) + about("t", struct.pack(">i", len(one)) + one))
 
     def write():
-        link, due = connect(1, timeout=60), time.time()
+        link, due = connect(1, timeout=60), time.monotonic()
         threading.Thread(target=lambda: all(iter(lambda: link.recv(1 << 20), b"")), daemon=True).start()
         while not done.is_set():
             link.sendall(5 * request)
             due += 10 / rate
-            time.sleep(max(0, due - time.time()))
+            time.sleep(max(0, due - time.monotonic()))
 
     def held(broker):
         return int(subprocess.getoutput(f"du -sm --apparent-size {cluster.data(broker)}/logs 2>/dev/null").split()[0])
@@ -87,7 +87,7 @@ def never_catches_up(cluster):
             try:
                 with connect(broker) as link:
                     threading.Thread(target=read, args=(link,), daemon=True).start()
-                    due = time.time()
+                    due = time.monotonic()
                     while not done.is_set():
                         led = [
                             struct.pack(">ii", index, len(one)) + one
@@ -106,7 +106,7 @@ def never_catches_up(cluster):
                             )
                         )
                         due += 5 * PARTITIONS / rate
-                        time.sleep(max(0, due - time.time()))
+                        time.sleep(max(0, due - time.monotonic()))
             except NO_ANSWER:
                 time.sleep(0.2)
 

@@ -95,19 +95,19 @@ def leap_back_is_believed_later(cluster):
     time.sleep(3)
     for broker in (1, 2, 3):
         cluster.harm(broker, clock_s=-behind_s)
-    leapt = time.time()
+    leapt = time.monotonic()
     await_date(cluster, -behind_s)
     assert cluster.write("right", batch(b"k", b"v"))
     if FAULT:
-        time.sleep(max(0, leapt + behind_s - 3605 + 15 - time.time()))
+        time.sleep(max(0, leapt + behind_s - 3605 + 15 - time.monotonic()))
     accepted = cluster.write("right", batch(b"k", b"v"))
     assert cluster.write("t", batch(b"k", b"v", 100))
-    written = time.time()
+    written = time.monotonic()
     time.sleep(2)
     for broker in (1, 2, 3):
         cluster.harm(broker)
     if until(40, lambda: cluster.cli("consume t").returncode == 0 and len(cluster.read("t")) < 100):
-        return f"{100 - len(cluster.read('t'))} of 100 records are gone {time.time() - written:.0f} s after they were acknowledged, with retention.ms of an hour"
+        return f"{100 - len(cluster.read('t'))} of 100 records are gone {time.monotonic() - written:.0f} s after they were acknowledged, with retention.ms of an hour"
     return not accepted and "a right timestamp was refused"
 
 
@@ -197,10 +197,10 @@ def clocks_reset_apart(cluster):
         cluster.harm(broker, clock_s=-8 * DAY_S - 10 * broker * FAULT), cluster.start(broker)
     time.sleep(12)
     assert put(cluster, "t", batch(b"k", b"v", 100))
-    is_accepted, written = bool(put(cluster, "right", batch(b"k", b"v"), 5)), time.time()
+    is_accepted, written = bool(put(cluster, "right", batch(b"k", b"v"), 5)), time.monotonic()
     [cluster.harm(broker) for broker in (1, 2, 3)]
     if until(
         45, lambda: time.sleep(1) or (ran := cluster.cli("consume t")).returncode == 0 and len(ran.stdout.split()) < 100
     ):
-        return f"100 records are gone {time.time() - written:.0f} s after they were acknowledged, under a week's retention; a right timestamp was accepted: {is_accepted}"
+        return f"100 records are gone {time.monotonic() - written:.0f} s after they were acknowledged, under a week's retention; a right timestamp was accepted: {is_accepted}"
     return not is_accepted and "a right timestamp was refused"

@@ -68,13 +68,13 @@ def retention_starves_compaction(cluster):
     threading.Thread(target=trickle, daemon=True).start()
     time.sleep(3), cluster.start(preferred)
     assert until(100, lambda: cluster.leader("t") == preferred)
-    began, offset = time.time(), 12 * 290  # 145 MB into the log, which retention does not reach in this time
+    began, offset = time.monotonic(), 12 * 290  # 145 MB into the log, which retention does not reach in this time
     readable = until(70, lambda: error_at(offset)[1] == 0)
-    verdict = f"for {time.time() - began:.0f} s, fetches get error {error_at(offset)[1]}; status: {cluster.cli('status').stdout.splitlines()[0]}"
+    verdict = f"for {time.monotonic() - began:.0f} s, fetches get error {error_at(offset)[1]}; status: {cluster.cli('status').stdout.splitlines()[0]}"
     done.set()
     if not readable:
-        began = time.time()
-        return f"{verdict}; once writes stop, readable: {bool(until(60, lambda: error_at(offset)[1] == 0))} after {time.time() - began:.0f} s"
+        began = time.monotonic()
+        return f"{verdict}; once writes stop, readable: {bool(until(60, lambda: error_at(offset)[1] == 0))} after {time.monotonic() - began:.0f} s"
 
 
 def zstd(*parts):

@@ -16,9 +16,9 @@ def flood(open_link, request, count, seconds):
     """Keeps `count` connections supplied with one request, and reads the answers, in a process of its own."""
 
     def run():
-        end, links, poller = time.time() + seconds, {}, select.epoll()
+        end, links, poller = time.monotonic() + seconds, {}, select.epoll()
         data = memoryview(request * max(1, 16384 // len(request)))
-        while time.time() < end:
+        while time.monotonic() < end:
             for _ in range(min(count - len(links), 200)):
                 try:
                     link = open_link()

@@ -93,8 +93,8 @@ def blamed_beside(cluster, target, request):
     cluster.create("more", "--partitions 12")
     for _ in range(2 * FAULT):
         flood(lambda: log_in(enter(target), "nobody"), request, 50, 20)
-    links, end = [log_in(enter(broker, timeout=30), "good") for broker in cluster.running], time.time() + 20
-    while time.time() < end:
+    links, end = [log_in(enter(broker, timeout=30), "good") for broker in cluster.running], time.monotonic() + 20
+    while time.monotonic() < end:
         any(write(link) == 0 for link in links)
     events = cluster.events()
     blamed = re.search(f"broker {target} lags|demoted", events) or events.count("became controller") > 1

@@ -96,7 +96,7 @@ def one_note_of_flaws_takes_gigabytes(cluster):
     running.kill(), (link := login_at(7, "admin"))
     (copy,) = envelope(link, ask="copies")[1]["topics"]
     facts = [{"Flaw": {"topic": copy, "index": n, "words": "w" * 150}} for n in range(3600 if FAULT else 36)]
-    began = time.time()
+    began = time.monotonic()
     envelope(link, ask="copying", change={"InTerm": [1, {"Note": {"serial": 10**6, "facts": facts}}]})
-    took, peak = time.time() - began, megabytes(standby.running[7], "VmHWM")
+    took, peak = time.monotonic() - began, megabytes(standby.running[7], "VmHWM")
     return peak > 2048 and f"the request took {took:.1f} s, and the broker grew to {peak} MiB"

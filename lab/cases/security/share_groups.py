@@ -145,13 +145,13 @@ def share_fetch_gives_records_after_the_right_is_gone(cluster):
 def group_configs_stop_changes_of_passwords(cluster):
     """A user who may configure groups of its own prefix configures ever more of them. In the control, one."""
     lock(cluster), cluster.grow(1), user(cluster, "eve", "alter-configs --group eve-*"), user(cluster, "app")
-    link, made, end = login_at(1, "eve"), 0, time.time() + 200
+    link, made, end = login_at(1, "eve"), 0, time.monotonic() + 200
     for zeros, length, count in ((1000, 500, 500), (100, 1, 100), (0, 1, 10)) if FAULT else ():
         configs, refusals = (
             {"share.delivery.count.limit": "0" * zeros + "3", "share.session.timeout.ms": "0" * zeros + "9000"},
             0,
         )
-        while refusals < 2 and time.time() < end:
+        while refusals < 2 and time.monotonic() < end:
             told = configure(link, {f"eve-{made + n}".ljust(length, "g"): configs for n in range(count)})
             made += (taken := sum(not error for error, _ in told))
             refusals = 0 if taken else time.sleep(1.2) or refusals + 1

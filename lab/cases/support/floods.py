@@ -24,8 +24,8 @@ def dead(cluster):
 def apart(seconds, work, processes=1):
     """Does the work again and again, in other processes."""
 
-    def run(end=time.time() + seconds):
-        while time.time() < end:
+    def run(end=time.monotonic() + seconds):
+        while time.monotonic() < end:
             with suppress(*NO_ANSWER):
                 work()
 

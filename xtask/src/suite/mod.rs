@@ -82,11 +82,12 @@ fn prepare(with_lints: bool) -> Result<Vec<Test>> {
 fn run_tests(mut tests: Vec<Test>, clocks: &[Clock], words: &[String]) -> Result<()> {
     tests.retain(|test| words.is_empty() || words.iter().any(|word| test.name.contains(word)));
     let mut jobs = Declarations::read()?.jobs(tests)?;
-    let (mut count, mut failed) = (0, Vec::new());
+    let (mut count, mut failed, logs) = (0, Vec::new(), root().join("target/suite"));
     for &clock in clocks {
         let (jobs, began) = (Vec::from_iter(jobs.extract_if(.., |job| job.clock == clock)), Instant::now());
         let size = jobs.len();
-        failed.extend(pool::run(jobs, &root().join("target/suite"), thread::available_parallelism()?.get())?);
+        let names = pool::run(jobs, &logs, thread::available_parallelism()?.get())?;
+        failed.extend(names.iter().map(|name| format!("{name}: {}", pool::gist(name, &logs))));
         println!("{size} tests on a {clock} clock took {:.0?}", began.elapsed());
         count += size;
     }

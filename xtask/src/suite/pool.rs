@@ -4,7 +4,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::fs::{self, File};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::{Child, Stdio};
 use std::sync::mpsc;
 use std::time::{Duration, Instant, SystemTime};
@@ -77,7 +77,7 @@ fn usable(cores: f64, stolen_share: f64) -> f64 {
 
 /// Runs the test, prints its verdict, and says whether it passed.
 fn judge(test: &mut Test, logs: &Path) -> bool {
-    let log = logs.join(String::from_iter(test.name.replace(['/', ' '], "-").chars().take(240)) + ".log");
+    let log = log_of(&test.name, logs);
     let (began, date, before) = (Instant::now(), SystemTime::now(), Ticks::so_far());
     let outcome = attempt(test, &log);
     let (name, took) = (&test.name, began.elapsed().as_secs_f64());
@@ -91,6 +91,19 @@ fn judge(test: &mut Test, logs: &Path) -> bool {
         ),
     }
     outcome.is_ok()
+}
+
+fn log_of(name: &str, logs: &Path) -> PathBuf {
+    logs.join(String::from_iter(name.replace(['/', ' '], "-").chars().take(240)) + ".log")
+}
+
+/// One line on why a test has failed, for those who see only the end of a run: its first panic, or else its last words.
+pub fn gist(name: &str, logs: &Path) -> String {
+    let text = printed(&log_of(name, logs));
+    let lines = Vec::from_iter(text.lines());
+    let panic = lines.iter().position(|line| line.contains(" panicked at "));
+    let from = panic.unwrap_or(lines.len().saturating_sub(2));
+    lines[from..lines.len().min(from + 2)].join(" ").chars().take(600).collect()
 }
 
 /// Gives the seconds of processor time that the test used.
@@ -145,6 +158,17 @@ mod tests {
         let scripts =
             [("good", 1.0, "echo done"), ("mute", 1.0, "true"), ("crash", 1.0, "echo done; exit 1")];
         assert_eq!(failures(&scripts, 2), ["crash", "mute"]);
+    }
+
+    #[test]
+    fn the_gist_of_a_failure_is_its_first_panic_or_its_last_words() {
+        let folder = tempfile::tempdir().unwrap();
+        for (text, said) in
+            [("a\nx panicked at y\nlate\nb\nc", "x panicked at y late"), ("a\nb\nc", "b c"), ("", "")]
+        {
+            fs::write(log_of("t", folder.path()), text).unwrap();
+            assert_eq!(gist("t", folder.path()), said);
+        }
     }
 
     #[test]
