@@ -35,7 +35,7 @@ mod second_lives;
 mod settings;
 mod take_over;
 mod tiers;
-mod upgrade;
+pub(crate) mod upgrade;
 
 use shoal_base::Versions;
 use shoal_base::thresholds::{self, Lowered};

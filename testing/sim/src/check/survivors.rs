@@ -142,16 +142,16 @@ impl Survivors {
         let is_copying = |id: &PartitionId| {
             sim.image().tiers.bad_objects_of(*id).iter().any(|it| it.set_aside_from().is_some())
         };
-        // An older cluster keeps them where they are.
+        // An older cluster keeps them where they are, until it has been upgraded.
+        if sim.image().version < shoal_base::Version::V12 && self.acknowledged.keys().any(is_copying) {
+            sim.within(TIME_TO_REPAIR, "the cluster is upgraded", crate::chaos::upgrade::complete(sim)).await;
+        }
         let may_copy = sim.image().version >= shoal_base::Version::V12;
         let operator = may_copy.then(|| sim.spawn(Sim::attend_store));
-        sim.expect(TIME_TO_REPAIR, "objects are set aside", || {
-            !may_copy || !self.acknowledged.keys().any(is_copying)
-        })
-        .await;
+        sim.expect(TIME_TO_REPAIR, "objects are set aside", || !self.acknowledged.keys().any(is_copying))
+            .await;
         operator.into_iter().for_each(|it| sim.cancel(it));
-        let in_store = if may_copy { sim.set_aside_in_store() } else { sim.waiting_in_store() };
-        let in_store = BTreeSet::from_iter(in_store.iter().flat_map(records_in));
+        let in_store = BTreeSet::from_iter(sim.set_aside_in_store().iter().flat_map(records_in));
         let image = sim.image();
         let set_aside: BTreeSet<_> = sim.brokers().into_iter().flat_map(|it| set_aside_on(sim, it)).collect();
         for (&id, acknowledged) in &self.acknowledged {

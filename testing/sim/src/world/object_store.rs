@@ -10,7 +10,7 @@ use std::ops::{Bound, Range};
 use std::time::Duration;
 
 use bytes::Bytes;
-use shoal_base::{Batch, BrokerId, Decider, PartitionId, Version};
+use shoal_base::{Batch, BrokerId, Decider, Version};
 use shoal_node::DataInput;
 use shoal_node::tier::{Done, Job, ObjectStore};
 
@@ -315,22 +315,8 @@ impl Sim {
 
     /// What an operator can read from the copies that have been set aside, each as far as it is sound.
     pub fn set_aside_in_store(&self) -> Vec<Batch> {
-        self.batches_in_store(|key| key.contains("/set-aside/"))
-    }
-
-    /// Likewise, from the objects that the metadata says are yet to be set aside.
-    pub fn waiting_in_store(&self) -> Vec<Batch> {
-        let image = self.image();
-        let waits = |key: Key| {
-            let id = PartitionId { topic: image.topic_with_uuid(key.topic)?.id, index: key.index as u32 };
-            Some(image.tiers.bad_objects_of(id).iter().find_map(|it| it.set_aside_from())? <= key.base)
-        };
-        self.batches_in_store(|key| Key::parse(key).and_then(waits) == Some(true))
-    }
-
-    fn batches_in_store(&self, is_meant: impl Fn(&str) -> bool) -> Vec<Batch> {
         let world = self.world();
-        let copies = world.bucket.objects.iter().filter(|(key, _)| is_meant(key));
+        let copies = world.bucket.objects.iter().filter(|(key, _)| key.contains("/set-aside/"));
         let batches_in = |mut bytes: Bytes| std::iter::from_fn(move || Batch::split_from(&mut bytes).ok());
         copies.flat_map(|(_, bytes)| batches_in(bytes.clone())).collect()
     }
