@@ -41,7 +41,7 @@ On the wires, a checker read back the light writers' records, and found none los
 
 ## Leads
 
-- `forget_old_batches` goes by the records' own timestamps. Once half of the budget is used, a retry of a fresh batch with old event times may be unknowable.
+- `forget_old_batches` goes by the records' own timestamps. Once half of the budget is used, a retry of a fresh batch with old event times may be unknowable. [That was shown, and is fixed](bugs/backdated-records-are-stored-twice.md).
 - A connection times 1,024 gaps at most. A forgotten producer of more partitions on one broker may wait for several rounds.
 - A forgotten producer whose client reconnects after each refusal can never begin. None of those above does.
 - The broker with the narrow downlink was returned to service once, and lagged again 2 s later. 0.5.0 kept it demoted.

@@ -1,14 +1,6 @@
 # backdated-records-are-stored-twice
 
-**Status:** open. **Kind:** B.
-
-**Feature:** producing. **Title:** An idempotent producer that dates its records in the past can store them twice in a failover.
-
-**What is left:** Once half of `producer.state.max.bytes` is used, the retries of a producer whose timestamps are over ten minutes old can fail with UNKNOWN_SERVER_ERROR. Java then stores its next batches twice. Raise the limit, or use LogAppendTime.
-
-**Met:** in one fault.
-
-**Test:** `backdated-records-are-stored-twice`, `backdated-retries-are-refused`.
+**Status:** fixed. **Kind:** B.
 
 **Found by:** an independent check of the work on 0.6.0.
 
@@ -19,4 +11,9 @@ That breaks P12, P13 and P15. With records that are five minutes old all is well
 **The cause.** `Producers::forget_old_batches` (`storage/src/log/producers.rs`) takes a batch's age from its timestamp, which is the client's. So a batch that was written a second ago is too old to be retried.
 `thin_producers` calls it from half of the budget on, for producers of every tier.
 
-**A fix to try.** Go by when the log got the batch, which its arrivals tell.
+**The fix.** A log notes its committed end when it is asked to thin its producers, and ten minutes of uptime later forgets the batches before that. No client's time has a say.
+The log's arrivals, which the finder suggested, are kept only until a batch has its segment.
+
+**The tests.** `a_batch_grows_too_old_to_be_retried_by_the_logs_own_clock`, which fails if timestamps decide, and the cases `backdated-records-are-stored-twice` and `backdated-retries-are-refused`.
+
+**The cost.** The first memory comes free ten minutes after half of the budget is used, or after a restart, and no longer at once. No release had this bug.

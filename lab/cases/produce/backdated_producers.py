@@ -54,7 +54,7 @@ def retries_after_lost_answers(cluster, make_producer):
     return (failed or twice) and f"of 25 records {len(stored)} are stored, {twice} twice, and {dict(failed)} failed"
 
 
-@case(fails="failed")
+@case
 def backdated_retries_are_refused(cluster):
     """P13, P15. A steady librdkafka dates its records eleven minutes back. One-off producers take 60% of the budget, and nobody
     is evicted. The leader's answers are lost for 3 s, and it dies. In the control the records are dated five minutes back."""
@@ -74,7 +74,7 @@ def backdated_retries_are_refused(cluster):
     return retries_after_lost_answers(cluster, librdkafka)
 
 
-@case(fails=r"\['s2.*\] twice")
+@case
 def backdated_records_are_stored_twice(cluster):
     """P12. The same with Java's defaults."""
 

@@ -352,8 +352,8 @@ impl Log {
         if producers.shrink_tier(tier, self.state.committed) { 0 } else { producers.evict(tier) }
     }
 
-    pub(crate) fn forget_old_batches_of_producers(&mut self, unix_ms: i64) {
-        self.state.producers.forget_old_batches(self.state.committed, unix_ms);
+    pub(crate) fn forget_old_batches_of_producers(&mut self, uptime: Moment) {
+        self.state.producers.forget_old_batches(self.state.committed, uptime);
     }
 
     pub(crate) fn segments(&self) -> &[Segment] {

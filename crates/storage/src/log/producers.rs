@@ -343,6 +343,8 @@ pub(super) struct Producers {
     bytes: TierBytes,
     /// When the present lap ends, and the log's end when it began. A restart begins a new one.
     lap: Option<(Moment, Offset)>,
+    /// From this moment on, no batch before this offset is retried.
+    ageing: Option<(Moment, Offset)>,
 }
 
 shoal_base::stored_form! {
@@ -351,7 +353,7 @@ shoal_base::stored_form! {
         forgotten: ProducerIds,
         evicted: Evicted,
     }
-    without bytes, lap
+    without bytes, lap, ageing
 }
 
 impl Producers {
@@ -537,10 +539,14 @@ impl Producers {
         self.bytes[producer.tier()] += producer.bytes();
     }
 
-    /// Forgets the batches that are too old to be retried, but for each producer's last.
-    pub fn forget_old_batches(&mut self, committed: Offset, unix_ms: i64) {
-        let is_old = |sent: &&Sent| unix_ms - sent.stamp.max_timestamp() > RETRIED_FOR.as_millis() as i64;
-        self.shrink(|it| it.sent[..it.dispensable(committed)].iter().take_while(is_old).count());
+    /// Forgets the batches that are too old to be retried, but for each producer's last. A batch's timestamp is its client's,
+    /// so the old ones are those that an earlier call found committed.
+    pub fn forget_old_batches(&mut self, committed: Offset, now: Moment) {
+        if let Some((_, old)) = self.ageing.take_if(|(from, _)| *from <= now) {
+            let is_old = |sent: &&Sent| sent.end_offset() <= old;
+            self.shrink(|it| it.sent[..it.dispensable(committed)].iter().take_while(is_old).count());
+        }
+        self.ageing.get_or_insert((now + RETRIED_FOR, committed));
     }
 
     /// Has each producer forget so many of its oldest batches. Returns whether any did.
@@ -601,6 +607,7 @@ impl Producers {
 
     pub fn truncate(&mut self, to: Offset) {
         self.lap = self.lap.map(|(ends, end_then)| (ends, end_then.min(to)));
+        self.ageing = self.ageing.map(|(from, old)| (from, old.min(to)));
         self.evicted.truncate(to);
         self.known.retain(|_, producer| {
             producer.sent.retain(|sent| sent.end_offset() <= to);
@@ -692,6 +699,27 @@ mod tests {
     #[test]
     fn a_retry_is_recognised_whatever_the_timestamps_say() {
         assert_eq!(recognised(24 * 60 * 60 * 1000), recognised(0));
+    }
+
+    #[test]
+    fn a_batch_grows_too_old_to_be_retried_by_the_logs_own_clock() {
+        let sequence = |first| Sequence { producer: 1, epoch: 0, first, last: first };
+        let batch = |n| NewBatch::wrap(b"", 1, 0, Some(sequence(n))).place(n.into(), LeaderEpoch(0));
+        let known = |it: &Producers| {
+            Vec::from_iter(
+                (0..5).filter(|&n| matches!(it.check(sequence(n)), SequenceCheck::Duplicate { .. })),
+            )
+        };
+        let (mut producers, began) = (Producers::default(), Moment::START + LAP);
+        (0..2).for_each(|n| producers.note(batch(n).header(), 0, 0));
+        producers.forget_old_batches(2, began);
+        (2..5).for_each(|n| producers.note(batch(n).header(), 2, 0));
+        producers.forget_old_batches(5, began + RETRIED_FOR / 2);
+        assert_eq!(known(&producers), [0, 1, 2, 3, 4]);
+        producers.forget_old_batches(5, began + RETRIED_FOR);
+        assert_eq!(known(&producers), [2, 3, 4]);
+        producers.forget_old_batches(5, began + 2 * RETRIED_FOR);
+        assert_eq!(known(&producers), [4]);
     }
 
     /// If each retry looked at every batch, or each batch were removed alone, this would take about an hour.

@@ -5,7 +5,7 @@
 
 use std::cmp::Reverse;
 
-use shoal_base::{PartitionId, mark};
+use shoal_base::{Moment, PartitionId, mark};
 
 use super::Store;
 use super::common::Stores;
@@ -65,7 +65,7 @@ impl Store {
 
     /// Once half of the budget is used, each sweep has the next log forget the batches that are too old to be retried. Each change of
     /// leaders leaves five more for every producer, and producers that have gone would crowd out their successors.
-    pub(super) fn thin_producers(&mut self, unix_ms: i64) {
+    pub(super) fn thin_producers(&mut self, uptime: Moment) {
         let budget = &mut self.producers;
         if budget.used.total() + self.seat.others.producers.total() <= budget.limit / 2 {
             return;
@@ -74,7 +74,7 @@ impl Store {
         let full = self.logs.iter_mut().filter(|(_, log)| log.producer_bytes().total() >= mean);
         if let Some((&id, log)) = full.min_by_key(|&(&id, _)| (Some(id) <= budget.last_thinned, id)) {
             budget.last_thinned = Some(id);
-            log.forget_old_batches_of_producers(unix_ms);
+            log.forget_old_batches_of_producers(uptime);
         }
     }
 

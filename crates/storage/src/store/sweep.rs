@@ -184,7 +184,7 @@ impl Store {
             next_in.map(|time_left| now.at + time_left.clamp(DELAY, LONGEST_DELAY)),
             lap_ends.map(|at| now.at + (at - uptime).max(DELAY)),
         ]);
-        self.thin_producers(time.unix_ms);
+        self.thin_producers(uptime);
         self.recount_producers();
         self.sweep.cramped.retain(|id, _| self.logs.get(id).is_some_and(|log| log.is_compacted()));
         self.sweep.wasteful = self.sweep_shared_files(now.at).or(wasted);
