@@ -3,7 +3,7 @@
 Each has a file that tells how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. A bug's kind is (A) lost data, (B) a wrong answer,
 (C) a crash or hang, (D) a security hole, or (E) another broken promise. What is left of each is under [Known issues](../../docs/known-issues.md).
 
-## Fixed (889)
+## Fixed (891)
 
 - **Lost data:** [a-seed-outvotes-a-survivor](a-seed-outvotes-a-survivor.md), [abandoned-request](abandoned-request.md),
   [another-kafka-brokers-retention-empties-the-copy](another-kafka-brokers-retention-empties-the-copy.md),
@@ -181,6 +181,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [alarm-before-the-next-read](alarm-before-the-next-read.md),
   [another-brokers-fast-clock-refuses-certificates](another-brokers-fast-clock-refuses-certificates.md),
   [apply-leaves-a-quota-of-a-literal-star](apply-leaves-a-quota-of-a-literal-star.md),
+  [backdated-records-are-stored-twice](backdated-records-are-stored-twice.md),
   [backup-amid-a-move-raises-the-replication-factor](backup-amid-a-move-raises-the-replication-factor.md),
   [backup-of-a-standby-hides-its-flaw](backup-of-a-standby-hides-its-flaw.md),
   [backup-of-a-standby-may-tear-a-transaction](backup-of-a-standby-may-tear-a-transaction.md),
@@ -551,8 +552,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [repeated-promotion-leaves-the-source-open](repeated-promotion-leaves-the-source-open.md),
   [replay-of-mixed-batches-takes-twice-the-memory](replay-of-mixed-batches-takes-twice-the-memory.md),
   [restart-fails-all-later-transactions-without-keys](restart-fails-all-later-transactions-without-keys.md),
-  [restarted-lone-leader-hides-more](restarted-lone-leader-hides-more.md), [restarts-starve-scrub](restarts-starve-scrub.md),
-  [restore-beside-a-stopped-broker-keeps-one-replica](restore-beside-a-stopped-broker-keeps-one-replica.md),
+  [restarted-container-loses-its-vote](restarted-container-loses-its-vote.md), [restarted-lone-leader-hides-more](restarted-lone-leader-hides-more.md),
+  [restarts-starve-scrub](restarts-starve-scrub.md), [restore-beside-a-stopped-broker-keeps-one-replica](restore-beside-a-stopped-broker-keeps-one-replica.md),
   [restore-lets-a-producer-make-its-topic](restore-lets-a-producer-make-its-topic.md), [restore-names-no-share-group](restore-names-no-share-group.md),
   [retired-address-admitted](retired-address-admitted.md), [retry-of-an-erased-batch-is-refused](retry-of-an-erased-batch-is-refused.md),
   [returning-coordinator-fails-commits-of-kafkajs](returning-coordinator-fails-commits-of-kafkajs.md),

@@ -1,14 +1,6 @@
 # restarted-container-loses-its-vote
 
-**Status:** open. **Kind:** E.
-
-**Feature:** failover. **Title:** On Btrfs or ZFS, and at an upgrade, a voter's restart counts as a reboot.
-
-**What is left:** A voter that restarts in a container on Btrfs or ZFS, or for the first time after 0.5.0, counts as rebooted although `/dev/shm` was kept. If another voter of three is silent, or all crash and one stays away, there is no controller until that one returns or an operator runs `shoal gone`. Nothing is lost.
-
-**Met:** in rare faults.
-
-**Test:** `restarted-container-loses-its-vote`, `upgraded-voter-loses-its-vote`.
+**Status:** fixed. **Kind:** E.
 
 **Found by:** an independent check of the work on 0.6.0.
 
@@ -19,4 +11,11 @@ That breaks N16 and P91, whose exceptions name neither. 0.5.0 goes on in all thr
 **The cause.** The fix of [clone-of-the-last-release-deletes-production-objects](clone-of-the-last-release-deletes-production-objects.md) has `inherit` (`quorum/src/store/sync_watermark.rs`) end the line of runs whenever the folder's identity is unknown or has changed.
 That line decides on a new timeline, and also on whether the voter counts. The manual tells only of the first.
 
-**A fix to try.** Keep the two apart. A folder that honours the sync watermark has forgotten nothing, so let it vote, and let the doubt about its identity only begin a timeline.
+**The fix.** The two are kept apart. A folder that honours the sync watermark has forgotten nothing, whoever's it is, so it votes. If it may be a clone, the sync watermark says so until one of its runs is trusted, so that a second restart does not launder it.
+A controller with such a folder begins a timeline, unless enough voters are trusted for their own registrations. In a clone every folder is such, so nothing new is sent between voters.
+
+That field does not wait for cluster version 13, since the doubt arises in the very upgrade. It lies only in the machine's memory, and 0.5.0 passes over it.
+
+**The tests.** `folders_that_may_be_clones_elect_and_are_doubted_until_a_run_is_trusted`, and the cases `restarted-container-loses-its-vote` and `upgraded-voter-loses-its-vote`. The one on real Btrfs was not run again.
+
+**The cost.** None. No release had this bug.

@@ -142,8 +142,12 @@ impl Controller {
     /// To be called before each decision, with whether the log rests on the disks of restarted voters, and with the
     /// [unheard](Image::unheard) brokers that have since said what they know.
     pub fn handle_witnesses(&mut self, may_have_gone_back: bool, heard: Vec<BrokerId>) {
-        self.parts.timelines.hear(may_have_gone_back);
         self.parts.witnesses.hear(may_have_gone_back, heard);
+    }
+
+    /// Likewise, with whether the log rests on disks that may be copies.
+    pub fn handle_doubt_of_identity(&mut self, may_be_a_clone: bool) {
+        self.parts.timelines.hear(may_be_a_clone);
     }
 
     /// Likewise, with the unheard brokers that have said it, even if they have not registered.

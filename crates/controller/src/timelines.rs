@@ -17,15 +17,13 @@ use crate::tiers::push;
 
 #[derive(Default)]
 pub struct Timelines {
-    may_have_gone_back: bool,
+    may_be_a_clone: bool,
     must_end: bool,
 }
 
 impl Timelines {
-    /// When the metadata rests on the disks of restarted voters, the cluster may be a clone.
-    pub fn hear(&mut self, may_have_gone_back: bool) {
-        self.must_end |=
-            !mem::replace(&mut self.may_have_gone_back, may_have_gone_back) && may_have_gone_back;
+    pub fn hear(&mut self, may_be_a_clone: bool) {
+        self.must_end |= !mem::replace(&mut self.may_be_a_clone, may_be_a_clone) && may_be_a_clone;
     }
 
     /// To be called for each entry that may register a broker, so that none acts on a timeline that its original may have.

@@ -180,6 +180,11 @@ impl Quorum {
         self.member().is_some_and(|member| member.consensus.may_have_gone_back(&member.state))
     }
 
+    /// While we lead: whether that rests on disks that may be copies, so that their originals may go on as well.
+    pub fn may_be_a_clone(&self) -> bool {
+        self.member().is_some_and(|member| member.consensus.may_be_a_clone(&member.state))
+    }
+
     /// While we lead: those of [`Image::unheard`] that need be no longer.
     pub fn heard_witnesses(&self) -> Vec<BrokerId> {
         self.member().map(Member::heard_witnesses).unwrap_or_default()

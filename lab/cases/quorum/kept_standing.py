@@ -51,7 +51,7 @@ def crash_beside_a_silent_voter(cluster):
     return no_writes(cluster, "u")
 
 
-@case(fails="no write for 30 s")
+@case
 def restarted_container_loses_its_vote(cluster):
     """N16, P91. The volumes have no numbered device, as with Btrfs and ZFS. Every process is killed, and two are started again.
     In the control they keep their mounts."""
@@ -59,7 +59,7 @@ def restarted_container_loses_its_vote(cluster):
     return two_of_three_return(cluster)
 
 
-@case(needs="MKFS_BTRFS", fails="no write for 30 s")
+@case(needs="MKFS_BTRFS")
 def restarted_container_on_btrfs_loses_its_vote(cluster):
     """N16. On Btrfs, which the program in MKFS_BTRFS makes, one machine has been without power for 12 s.
     A leader crashes, and is started again at once."""
@@ -67,7 +67,7 @@ def restarted_container_on_btrfs_loses_its_vote(cluster):
     return crash_beside_a_silent_voter(cluster)
 
 
-@case(fails="no write for 30 s")
+@case
 def upgraded_voter_loses_its_vote(cluster):
     """N16. The same on any file system, if the process that crashes is of the last release, and the new one is installed.
     In the control the new one has run all along."""

@@ -51,6 +51,7 @@ struct State {
     /// By name: the error's number.
     failing_opens: BTreeMap<String, i32>,
     sync_watermark: Vec<u8>,
+    has_replaced_a_folder: bool,
     /// How often its files have been copied one by one.
     copies: u64,
 }
@@ -85,6 +86,7 @@ impl MemoryDisk {
         Self(Arc::new(Mutex::new(State {
             handles: Vec::new(),
             sync_watermark: Vec::new(),
+            has_replaced_a_folder: false,
             ..self.state().clone()
         })))
     }
@@ -111,6 +113,11 @@ impl MemoryDisk {
         state.names = state.durable_names.clone();
         state.sync_watermark.clear();
         lost
+    }
+
+    /// The next process finds the sync watermark of another folder, as after a clone has taken that one's path.
+    pub fn replace_by_a_clone(&self) {
+        self.state().has_replaced_a_folder = true;
     }
 
     /// Makes every removal durable, and the changes of name before it, as a file system does before it hands out
@@ -363,8 +370,13 @@ impl Disk for MemoryDisk {
         self.state().sync_watermark.clone()
     }
 
+    fn has_replaced_a_folder(&self) -> bool {
+        self.state().has_replaced_a_folder
+    }
+
     fn leave_sync_watermark(&self, bytes: &[u8]) {
-        self.state().sync_watermark = bytes.to_vec();
+        let mut state = self.state();
+        (state.sync_watermark, state.has_replaced_a_folder) = (bytes.to_vec(), false);
     }
 
     fn discard_sync_watermark(&self) {

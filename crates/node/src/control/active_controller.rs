@@ -106,6 +106,7 @@ impl ActiveController {
         }
         let mut due = std::mem::take(&mut self.undelivered);
         self.chronicle.handle_commit(now.at, quorum.image());
+        self.controller.handle_doubt_of_identity(quorum.may_be_a_clone());
         self.controller.handle_witnesses(quorum.may_have_gone_back(), quorum.heard_witnesses());
         self.controller.handle_answered_witnesses(quorum.answered_witnesses());
         if quorum.take_adoption() {

@@ -11,6 +11,7 @@ use shoal_base::{BrokerId, Incarnation, Moment, Sender};
 use shoal_metadata::Delta;
 
 use super::Consensus;
+use super::counting::Vote;
 use crate::state::State;
 use crate::store::{LONGEST_LINE, Past};
 
@@ -80,6 +81,19 @@ impl Consensus {
         let votes = || Vec::from_iter(self.voters.iter().map(|id| self.vote_of(*id)));
         runs.any(|run| state.image.broker(run.id).is_some_and(|it| it.incarnation() != run.incarnation))
             && !self.electorate(&[]).has_enough_trusted(&votes())
+    }
+
+    /// Whether another cluster may go on from the same past. Our own folder is the only one whose identity we know.
+    pub fn may_be_a_clone(&self, state: &State) -> bool {
+        let without_restarts = |&id| {
+            let vote = self.vote_of(id);
+            Vote { trusted: vote.trusted && self.past_of(id).is_none_or(|it| it.line.len() <= 1), ..vote }
+        };
+        self.may_have_gone_back(state)
+            || self.writer.may_be_a_clone(&self.past)
+                && !self
+                    .electorate(&[])
+                    .has_enough_trusted(&Vec::from_iter(self.voters.iter().map(without_restarts)))
     }
 
     /// Call after every entry that is applied.

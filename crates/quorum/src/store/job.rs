@@ -23,6 +23,7 @@ pub(super) struct Writes {
     pub log: Option<(Place, Step)>,
     /// For the sync watermark of that step.
     pub line: Vec<Incarnation>,
+    pub may_be_a_clone: bool,
     pub shared: Option<ClusterId>,
     pub applied: Position,
     pub reserve: Reserve,
@@ -101,6 +102,7 @@ impl Writes {
             log_end: step.run.end(),
             shared: self.shared,
             applied: self.applied,
+            may_be_a_clone: self.may_be_a_clone,
         };
         sync_watermark::announce(
             disk,

@@ -101,6 +101,7 @@ pub fn recover(config: &Config, disk: &dyn Disk) -> Result<Found, StartError> {
     let snapshot_bytes = snapshot.as_ref().map_or(0, |_| log_file.len() - rest.len()) as u64;
     let birth = if snapshot.is_some() { disk.open(LOG)?.birth() } else { None };
     let mut stored = snapshot.map(|state| replay(Stored::at(state), &mut rest, birth)).transpose()?;
+    let mut began_as_a_clone = false;
     let mut sound_bytes = stored.as_ref().map_or(0, |_| log_file.len() - rest.len()) as u64;
     let is_alone = identity.contacts.iter().chain(&config.join).all(|address| *address == config.me.address);
     match &mut stored {
@@ -136,12 +137,14 @@ pub fn recover(config: &Config, disk: &dyn Disk) -> Result<Found, StartError> {
             stored.had_later_voters = sync_watermark::knows_of_later_voters(disk, stored);
             stored.has_copied_files = stored.past.is_copy;
             stored.past.is_copy |= stored.had_later_voters;
-            stored.past.line = sync_watermark::inherit(disk, stored, config.me.incarnation);
+            (stored.past.line, began_as_a_clone) =
+                sync_watermark::inherit(disk, stored, config.me.incarnation).unwrap_or_default();
         }
     }
     let stored = stored.unwrap_or_else(|| Stored::at(State::blank(identity.cluster)));
     let is_filed_twice = filed.is_some() && identity_file.is_some_and(|file| halves_match(&file));
-    let writer = Writer::new(identity, !is_filed_twice).resuming(snapshot_bytes, sound_bytes);
+    let writer =
+        Writer::new(identity, !is_filed_twice).resuming(snapshot_bytes, sound_bytes, began_as_a_clone);
     Ok(Found::Member(Box::new((stored, writer))))
 }
 

@@ -27,6 +27,9 @@ pub struct SyncWatermark {
     pub shared: Option<ClusterId>,
     #[serde(deserialize_with = "or_default")]
     pub applied: Position,
+    /// Whether the folder may have been replaced by a clone since the first run of the line.
+    #[serde(deserialize_with = "or_default")]
+    pub may_be_a_clone: bool,
 }
 
 pub fn shared(state: &State) -> Option<ClusterId> {
@@ -88,23 +91,21 @@ pub fn take_back(disk: &dyn Disk, cluster: ClusterId, witnessed: Position) {
     }
 }
 
-/// The line that this run continues, with itself at the end. It is empty if the disk may have forgotten something,
-/// or is a clone, whose original may go on as well.
-pub fn inherit(disk: &dyn Disk, stored: &Stored, me: Incarnation) -> Vec<Incarnation> {
-    let Some(SyncWatermark { mut line, shared, applied, .. }) =
-        read_both(disk).find(|it| it.is_honoured_by(stored))
-    else {
-        return Vec::new();
-    };
+/// The line that this run continues, with itself at the end, and whether its folder may be a clone. There is none if the disk may
+/// have forgotten something. A clone has not, so it may vote, but its original may go on as well.
+pub fn inherit(disk: &dyn Disk, stored: &Stored, me: Incarnation) -> Option<(Vec<Incarnation>, bool)> {
+    let SyncWatermark { mut line, shared, applied, may_be_a_clone, .. } =
+        read_both(disk).find(|it| it.is_honoured_by(stored))?;
     line.retain(|run| *run != me);
-    if line.is_empty() || disk.has_replaced_a_folder() {
-        return Vec::new();
+    if line.is_empty() {
+        return None;
     }
+    let may_be_a_clone = may_be_a_clone || disk.has_replaced_a_folder();
     line.truncate(LONGEST_LINE - 1);
     line.push(me);
     let (hard_state, log_end) = (stored.hard_state, stored.log.end());
-    leave(disk, &SyncWatermark { line: line.clone(), hard_state, log_end, shared, applied });
-    line
+    leave(disk, &SyncWatermark { line: line.clone(), hard_state, log_end, shared, applied, may_be_a_clone });
+    Some((line, may_be_a_clone))
 }
 
 impl SyncWatermark {

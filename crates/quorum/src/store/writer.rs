@@ -61,6 +61,7 @@ pub struct Writer {
     refused: Option<(Job, Moment)>,
     full: bool,
     reserve: Reserve,
+    began_as_a_clone: bool,
 }
 
 impl Writer {
@@ -83,12 +84,18 @@ impl Writer {
             refused: None,
             full: false,
             reserve: Reserve::default(),
+            began_as_a_clone: false,
         }
     }
 
     /// Goes on with a log file that was found at the start.
-    pub(super) fn resuming(self, snapshot_bytes: u64, file_bytes: u64) -> Self {
-        Self { file_bytes, snapshot_bytes, ..self }
+    pub(super) fn resuming(self, snapshot_bytes: u64, file_bytes: u64, began_as_a_clone: bool) -> Self {
+        Self { file_bytes, snapshot_bytes, began_as_a_clone, ..self }
+    }
+
+    /// Whether the folder may be another than the one in which this line began. That ends once the run is trusted.
+    pub fn may_be_a_clone(&self, past: &Past) -> bool {
+        self.began_as_a_clone && past.line.len() > 1
     }
 
     pub fn identity(&self) -> &Identity {
@@ -185,6 +192,7 @@ impl Writer {
                 witnessed_changed,
                 log,
                 line: past.line.clone(),
+                may_be_a_clone: self.may_be_a_clone(past),
                 shared: sync_watermark::shared(state),
                 applied: state.position(),
                 reserve,

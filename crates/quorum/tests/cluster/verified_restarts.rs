@@ -32,6 +32,30 @@ fn a_bare_majority_survives_crashes_at_any_moment() {
     }
 }
 
+/// `journal/bugs/restarted-container-loses-its-vote.md`
+#[test]
+fn folders_that_may_be_clones_elect_and_are_doubted_until_a_run_is_trusted() {
+    let (mut world, [first, second, silent]) = formed();
+    world.cut_power(silent);
+    for (are_replaced, starts) in [(true, 1), (false, 1), (true, 2)] {
+        for start in 0..starts {
+            for n in [first, second] {
+                world.crash(n);
+                if are_replaced && start == 0 {
+                    world.machines[n].disk.replace_by_a_clone();
+                }
+            }
+            [first, second].into_iter().for_each(|n| world.start(n));
+        }
+        world.until(ms(10_000), |world| world.leader().is_some());
+        let leader = world.quorum(world.leader().unwrap());
+        assert_eq!((leader.may_be_a_clone(), leader.may_have_gone_back()), (are_replaced, false));
+        world.settle();
+        world.commit(vec![]);
+        assert!(!world.quorum(world.leader().unwrap()).may_be_a_clone());
+    }
+}
+
 #[test]
 fn a_crash_at_any_moment_of_a_change_of_voters_is_survived() {
     for (moment, leaver) in (0..180).flat_map(|moment| [(moment, 1), (moment, 2)]) {
