@@ -3,7 +3,7 @@
 Each has a file that tells how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. A bug's kind is (A) lost data, (B) a wrong answer,
 (C) a crash or hang, (D) a security hole, or (E) another broken promise. What is left of each is under [Known issues](../../docs/known-issues.md).
 
-## Fixed (891)
+## Fixed (892)
 
 - **Lost data:** [a-seed-outvotes-a-survivor](a-seed-outvotes-a-survivor.md), [abandoned-request](abandoned-request.md),
   [another-kafka-brokers-retention-empties-the-copy](another-kafka-brokers-retention-empties-the-copy.md),
@@ -535,6 +535,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [newcomer-is-taken-for-a-copy](newcomer-is-taken-for-a-copy.md), [object-alarm-outlasts-short-epochs](object-alarm-outlasts-short-epochs.md),
   [old-binary-opens-a-raised-folder](old-binary-opens-a-raised-folder.md), [old-handshake-cannot-log-in](old-handshake-cannot-log-in.md),
   [older-object-keeps-records-before-its-base](older-object-keeps-records-before-its-base.md),
+  [one-doubtful-retry-passes-for-an-eviction](one-doubtful-retry-passes-for-an-eviction.md),
   [one-refused-record-fails-all-later-transactions](one-refused-record-fails-all-later-transactions.md),
   [open-transaction-stops-a-second-standby](open-transaction-stops-a-second-standby.md), [overloaded-proxy](overloaded-proxy.md),
   [oversized-record-stalls-its-producer](oversized-record-stalls-its-producer.md), [pattern-dialect](pattern-dialect.md),

@@ -1,14 +1,6 @@
 # one-doubtful-retry-passes-for-an-eviction
 
-**Status:** open. **Kind:** E.
-
-**Feature:** producing. **Title:** One retry that cannot be judged makes the status Degraded, and blames evictions.
-
-**What is left:** After any batch that is not provably new or a retry, the status is Degraded for five minutes and advises a higher `producer.state.max.bytes`, even if nobody was evicted. `shoal status --wait` waits with it. Look at `shoal_evicted_producers_total`.
-
-**Met:** in one fault.
-
-**Test:** `one-doubtful-retry-passes-for-an-eviction`.
+**Status:** fixed. **Kind:** E.
 
 **Found by:** an independent check of the work on 0.6.0.
 
@@ -18,4 +10,8 @@ That breaks P75 and P113, and holds up the loop of an upgrade for five minutes.
 
 **The cause.** `Leader::take` answers every `SequenceCheck::Unknowable` with `Refusal::EvictedProducer`, which `handle_written` counts as `refused_after_eviction`. That includes other headers, a deleted original, and KafkaJS's records that were dealt anew. The count now sets the health too (`status/src/findings.rs`).
 
-**A fix to try.** Count only what an eviction or a thinning has made unknowable.
+**The fix.** The refusal says whether the log's memory of producers is to blame, and only then is it counted. The client's answer is the same.
+
+**The test.** The case of this name.
+
+**The cost.** None. No release had this bug in its health, though 0.5.0's metric counted such retries too.

@@ -60,14 +60,14 @@ pub fn code_of(refusal: Refusal) -> ErrorCode {
         Refusal::StaleProducerEpoch => ErrorCode::InvalidProducerEpoch,
         // Told UNKNOWN_PRODUCER_ID or OUT_OF_ORDER_SEQUENCE_NUMBER, Java's producer renumbers the batch and
         // sends it again, and so stores it twice without a word. This error reaches the application.
-        Refusal::EvictedProducer => ErrorCode::UnknownServerError,
+        Refusal::Unknowable { .. } => ErrorCode::UnknownServerError,
     }
 }
 
 impl From<Refusal> for Rejection {
     fn from(refusal: Refusal) -> Self {
         let message = match refusal {
-            Refusal::EvictedProducer => Some(EVICTED_MESSAGE),
+            Refusal::Unknowable { .. } => Some(EVICTED_MESSAGE),
             Refusal::ReusedSequence => {
                 Some("An earlier batch had this sequence. Abort the transaction, and do it again.")
             }

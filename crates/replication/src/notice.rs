@@ -94,8 +94,8 @@ pub enum Refusal {
     /// See [`SequenceHint::MayOvertake`].
     #[error("the retry of its producer's last batch may yet come")]
     Overtaking,
-    #[error("the producer's state was evicted, and the batch may have been stored before")]
-    EvictedProducer,
+    #[error("the batch may have been stored before, and the log cannot tell")]
+    Unknowable { is_for_eviction: bool },
     #[error("the log does not end where a mirror's batches begin")]
     EndsElsewhere,
 }
@@ -106,7 +106,7 @@ pub enum SequenceHint {
     None,
     /// The log does not know how far its producer has got, and that has nothing earlier to send.
     First,
-    /// It takes the place of one that got [`Refusal::EvictedProducer`].
+    /// It takes the place of one that got [`Refusal::Unknowable`].
     Replacement,
     /// It begins a transaction, and no earlier one of its epoch has written here.
     NewEpoch,

@@ -8,7 +8,7 @@ from support.requests import new_producer, write_error
 from support.rig import FAULT, case
 
 
-@case(fails="evicting")
+@case
 def one_doubtful_retry_passes_for_an_eviction(cluster):
     """P75, P113. The only producer repeats its only batch with a new date, after that was deleted. The control deletes nothing."""
     cluster.grow(3), place(cluster, "t", [1, 2, 3])

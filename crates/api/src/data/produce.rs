@@ -616,7 +616,8 @@ impl Api {
         replicas: &mut ReplicaHandle,
     ) {
         let (key, position) = place_of(waiter);
-        self.produces.refused_after_eviction += u64::from(matches!(outcome, Err(Refusal::EvictedProducer)));
+        self.produces.refused_after_eviction +=
+            u64::from(matches!(outcome, Err(Refusal::Unknowable { is_for_eviction: true })));
         let waiting = &mut self.produces.waiting[key];
         let Produce { entries, quota, .. } = &mut *waiting.request;
         let entry = &mut entries[position];
@@ -637,7 +638,7 @@ impl Api {
             quota.refund(&mut self.connections, *bytes as usize);
         }
         // As a replacement, a wound-back batch of another length would be out of order, and its retry would lose records.
-        if let (Some((id, batch)), Err(Refusal::EvictedProducer)) = (id.zip(*sequence), &outcome)
+        if let (Some((id, batch)), Err(Refusal::Unknowable { .. })) = (id.zip(*sequence), &outcome)
             && *guessed != (SequenceHint::SequenceReset { is_first: true })
         {
             let given_up = self.connections.given_up(waiting.to.connection);

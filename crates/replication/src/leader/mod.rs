@@ -167,7 +167,10 @@ impl Leader {
                 cx.refuse_once_confirmed(self.id, writer.waiter, Refusal::OutOfOrderSequence)
             }
             SequenceCheck::Unknowable => {
-                cx.refuse_once_confirmed(self.id, writer.waiter, Refusal::EvictedProducer)
+                // Otherwise the log knows its producer, and only the original is gone or differs.
+                let is_for_eviction =
+                    cx.log(self.id).check_batch(batch.header()) == SequenceCheck::Unknowable;
+                cx.refuse_once_confirmed(self.id, writer.waiter, Refusal::Unknowable { is_for_eviction })
             }
             SequenceCheck::Reused => return Err(Refusal::ReusedSequence),
             SequenceCheck::OutsideTransaction => return Err(Refusal::OutsideTransaction),
