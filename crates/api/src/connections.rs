@@ -111,6 +111,8 @@ struct Connection {
     fence: Box<ClientPresence>,
     /// Of the next answer, as a probe.
     has_sent_first_byte: bool,
+    /// How many of its first requests were for the versions.
+    greetings: u8,
     asked: u64,
     answered: u64,
     /// The replies that wait for an earlier one, each in its place behind the oldest unanswered request.
@@ -192,6 +194,7 @@ impl Connections {
             notes: Box::new(Notes { opened: now.at.micros(), ..Notes::default() }),
             fence: Box::new(ClientPresence::new(now)),
             has_sent_first_byte: false,
+            greetings: 0,
             asked: 0,
             answered: 0,
             early: VecDeque::new(),
@@ -237,6 +240,9 @@ impl Connections {
             connection.notes.client_id = request.client_id.clone();
         }
         let turn = connection.asked;
+        if header.key == ApiKey::ApiVersions && turn == u64::from(connection.greetings) {
+            connection.greetings = connection.greetings.saturating_add(1);
+        }
         connection.asked += 1;
         let present_at = read_index.map_or(0, |_| connection.fence.present_at());
         let listener = connection.origin.listener;

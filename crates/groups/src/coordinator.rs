@@ -20,8 +20,8 @@ use crate::{
     Asked, Outcome, PresenceCheck, Question, Refusal, Sender, Tick, Ticket, TransactionNotice, home_of,
 };
 
-/// Java's consumer repeats a heartbeat of the consumer protocol at once when it is told that we are loading.
-const LOADING_IS_TOLD_AFTER: Duration = Duration::from_millis(100);
+/// Java's consumer repeats a heartbeat of the consumer protocol at once when it is told to ask again.
+const BEATS_ARE_REFUSED_AFTER: Duration = Duration::from_millis(100);
 
 /// What the shards of a broker share.
 pub struct Shared {
@@ -32,6 +32,8 @@ pub struct Shared {
     /// With the connections whose clients are in doubt.
     pub doubts: Vec<(u64, PresenceCheck)>,
     pub answers: VecDeque<(Ticket, Outcome)>,
+    /// Heartbeats that are refused, and when they will be told.
+    refused_beats: VecDeque<(Moment, Ticket, Refusal)>,
     pub notices: VecDeque<TransactionNotice>,
     pub to_leaders: Vec<(Post, Message)>,
     /// Share groups, each with a partition whose leader must write dead letters.
@@ -55,6 +57,7 @@ impl Shared {
             tick: Tick::default(),
             doubts: Vec::new(),
             answers: VecDeque::new(),
+            refused_beats: VecDeque::new(),
             notices: VecDeque::new(),
             to_leaders: Vec::new(),
             reminders: Vec::new(),
@@ -65,18 +68,20 @@ impl Shared {
             effort: 0,
         }
     }
+
+    pub fn refuse_beat_slowly(&mut self, now: Moment, ticket: Ticket, refusal: Refusal) {
+        self.refused_beats.push_back((now + BEATS_ARE_REFUSED_AFTER, ticket, refusal));
+    }
 }
 
 pub struct Coordinator {
     runtime: Runtime<Hosted>,
     shared: Shared,
-    /// Heartbeats that are refused, and when they will be told.
-    early_beats: VecDeque<(Moment, Ticket)>,
 }
 
 impl Coordinator {
     pub fn new(seed: u64) -> Self {
-        Self { runtime: Runtime::default(), shared: Shared::new(seed), early_beats: VecDeque::new() }
+        Self { runtime: Runtime::default(), shared: Shared::new(seed) }
     }
 
     /// Exactly one answer follows. That to a join or a sync waits for the other members.
@@ -96,7 +101,7 @@ impl Coordinator {
                     Question::Beat(_) | Question::Share(crate::ShareQuestion::Beat(_))
                 ) =>
             {
-                self.early_beats.push_back((now.at + LOADING_IS_TOLD_AFTER, ticket));
+                self.shared.refuse_beat_slowly(now.at, ticket, Refusal::Loading);
                 None
             }
             Some((Readiness::Loading, hosted)) => {
@@ -303,8 +308,10 @@ impl Coordinator {
 
     /// Replication's notices must have been passed on first, so that no shard writes in another's epoch.
     pub fn poll(&mut self, now: Now, replicas: &mut ReplicaHandle) {
-        while let Some((_, ticket)) = self.early_beats.pop_front_if(|(at, _)| *at <= now.at) {
-            self.shared.answers.push_back((ticket, Err(Refusal::Loading)));
+        while let Some((_, ticket, refusal)) =
+            self.shared.refused_beats.pop_front_if(|(at, ..)| *at <= now.at)
+        {
+            self.shared.answers.push_back((ticket, Err(refusal)));
         }
         self.shared.effort = 0;
         self.runtime.poll(&mut self.shared, now, replicas);
@@ -321,7 +328,7 @@ impl Coordinator {
     }
 
     pub fn deadline(&self) -> Option<Moment> {
-        earliest([self.runtime.deadline(), self.early_beats.front().map(|&(at, _)| at)])
+        earliest([self.runtime.deadline(), self.shared.refused_beats.front().map(|&(at, ..)| at)])
     }
 }
 

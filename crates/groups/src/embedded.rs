@@ -1,5 +1,5 @@
 //! The subscriptions and assignments that classic consumers embed in JoinGroup and SyncGroup. The coordinator reads them
-//! whole only for a group that is changing its protocol.
+//! whole only for a group that is changing its protocol, and when a static member restarts.
 
 use std::collections::BTreeSet;
 
@@ -47,6 +47,13 @@ pub fn read_assignment(image: &Image, bytes: &Bytes, subscription: Option<&Bytes
     let partitions = assigned_partitions.into_iter().map(|it| (it.topic, it.partitions));
     let own = || read::<ConsumerProtocolSubscription>(subscription?)?.user_data;
     user_data.is_none_or(|data| data.is_empty() || Some(data) == own()).then(|| existing(image, partitions))
+}
+
+/// Whether a cooperative member is to give up a partition. The next owner gets that only if the member then joins again.
+pub fn must_revoke(image: &Image, subscription: &Bytes, assignment: &Bytes) -> bool {
+    let Some(Subscription { owned, .. }) = Subscription::read(image, subscription) else { return false };
+    let assigned = read::<ConsumerProtocolAssignment>(assignment).unwrap_or_default().assigned_partitions;
+    !owned.is_subset(&existing(image, assigned.into_iter().map(|it| (it.topic, it.partitions))))
 }
 
 /// In version 0, which every client reads.

@@ -1,6 +1,7 @@
 //! One group: its offsets, and its members, which are in a classic group or in a consumer group.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -19,7 +20,7 @@ use crate::offsets::{Entry, Offsets};
 use crate::pending::{Pending, PendingOffset, TransactionKey};
 use crate::record::Key;
 use crate::share;
-use crate::silence::{Session, Silences};
+use crate::silence::Silences;
 use crate::since::Since;
 use crate::{
     Answer, Caller, Description, Kind, Outcome, Partitions, PresenceCheck, Question, Refusal, Sender,
@@ -210,7 +211,7 @@ impl Group {
             Question::Leave(callers) => Ok(self.classic.leave(cx, &callers)),
             Question::Beat(beat) => {
                 if beat.step == Step::Join && !self.classic.is_empty() {
-                    self.leave_classic(cx)?;
+                    self.leave_classic(cx, &beat.instance)?;
                 }
                 self.consumer.beat(cx, beat)
             }
@@ -299,11 +300,15 @@ impl Group {
     }
 
     /// See [`crate::migration`] for the order of the records.
-    fn leave_classic(&mut self, cx: &mut Context) -> Result<(), Refusal> {
+    fn leave_classic(&mut self, cx: &mut Context, newcomer: &Option<String>) -> Result<(), Refusal> {
         if !may_mix(cx) {
             return Err(Refusal::OtherKind(
                 "The group has classic members, and the cluster's version is below 12.",
             ));
+        }
+        self.classic.stop_waiting_for(cx, newcomer);
+        if self.classic.is_empty() {
+            return Ok(());
         }
         let (generation, migrants) = self.classic.migrants(cx)?;
         self.consumer.take_in(cx, generation, migrants)?;
@@ -354,8 +359,10 @@ impl Group {
         self.pending.drop_transaction(cx, ended);
     }
 
-    pub fn sessions(&mut self) -> impl Iterator<Item = (&String, &mut Session)> {
-        self.classic.sessions().chain(self.consumer.sessions())
+    /// The members of whose sessions a part had passed by then, or already counted as passed, with that part.
+    pub fn long_silent_by(&mut self, at: Moment) -> impl Iterator<Item = (&String, Duration)> {
+        let (sessions, silences) = (self.classic.sessions().chain(self.consumer.sessions()), &self.silences);
+        sessions.filter_map(move |(id, it)| Some((id, it.half_passed_by(at).max(silences.passed(id, *it))?)))
     }
 
     fn forget_ended_silences(&mut self, cx: &mut Context) {

@@ -130,7 +130,10 @@ impl shoal_coordinator::Shard for Hosted {
         match output {
             Output::Answer(ticket, outcome) => {
                 self.served_at = now.at;
-                shared.answers.push_back((ticket, outcome));
+                match outcome {
+                    Err(Refusal::Unsettled) => shared.refuse_beat_slowly(now.at, ticket, Refusal::Unsettled),
+                    _ => shared.answers.push_back((ticket, outcome)),
+                }
             }
             Output::Notice(notice) => shared.notices.push_back(notice),
             Output::ToLeader(post, message) => shared.to_leaders.push((post, message)),

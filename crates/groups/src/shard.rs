@@ -97,7 +97,7 @@ impl Shard {
     /// The members that had been silent for half a session by then, and have not spoken since.
     pub fn long_silent_by(&mut self, at: Moment) -> Vec<LongSilent> {
         let found = self.groups.iter_mut().flat_map(|(name, group)| {
-            group.sessions().filter_map(|(id, it)| Some((name.clone(), id.clone(), it.half_passed_by(at)?)))
+            group.long_silent_by(at).map(|(id, passed)| (name.clone(), id.clone(), passed))
         });
         found.collect()
     }

@@ -60,6 +60,11 @@ impl Silences {
         *known = passed.max(*known);
     }
 
+    /// What counts as passed, unless the member has spoken since.
+    pub fn passed(&self, member: &str, session: Session) -> Option<Duration> {
+        self.0.get(member).filter(|(known, _)| *known == session).map(|&(_, passed)| passed)
+    }
+
     /// Shortens the sessions that a new coordinator has just given to the silent.
     pub fn resume<'a>(
         &mut self,

@@ -1,8 +1,12 @@
 //! How much the state of transactions may grow. `docs/limits.md` repeats these for people.
 
+use std::time::Duration;
+
 use shoal_base::{Shares, Threshold, threshold};
 
 pub const LONGEST_ID: usize = 512;
+/// By which a transaction may outlast its time-out.
+pub const LONGEST_GRACE: Duration = Duration::from_secs(10);
 /// In one transaction.
 pub const MOST_PARTITIONS: usize = 20_000;
 /// Transactions of one id whose markers are not all confirmed. Its next does not begin until there are fewer.

@@ -6,7 +6,9 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use shoal_base::{Account, Marker, PartitionId, ProducerEpoch, ProducerOwner, TopicId, mark, or_default};
 
-use crate::limits::{FEW_USUAL, LAST_EPOCH, MOST_ENDINGS, MOST_FORMER_COMMITS, MOST_PARTITIONS};
+use crate::limits::{
+    FEW_USUAL, LAST_EPOCH, LONGEST_GRACE, MOST_ENDINGS, MOST_FORMER_COMMITS, MOST_PARTITIONS,
+};
 use crate::past_aborts::PastAborts;
 use crate::{Description, Fingerprint, Flow, Phase, Refusal, Summary};
 
@@ -250,15 +252,21 @@ impl State {
         self.endings.iter().any(|ending| ending.marker.commits)
     }
 
+    /// The age at which a transaction is aborted. Kafka looks for overdue ones only every 10 s, and a producer that commits
+    /// as often as its time-out, as Connect's sources do by default, counts on that.
+    fn longest_age(&self) -> Duration {
+        self.timeout + (self.timeout / 10).min(LONGEST_GRACE)
+    }
+
     /// For how long the open transaction may go on.
     pub fn time_left(&self, unix_ms: i64) -> Duration {
         let age_ms = unix_ms.saturating_sub(self.began_unix_ms.unwrap_or(unix_ms));
-        self.timeout.saturating_sub(Duration::from_millis(age_ms.max(0).cast_unsigned()))
+        self.longest_age().saturating_sub(Duration::from_millis(age_ms.max(0).cast_unsigned()))
     }
 
     /// After a leap of the date, so that the open transaction keeps its age.
     pub fn redate(&mut self, unix_ms: i64, time_left: Duration) {
-        let age_ms = self.timeout.saturating_sub(time_left).as_millis() as i64;
+        let age_ms = self.longest_age().saturating_sub(time_left).as_millis() as i64;
         self.began_unix_ms = Some(unix_ms.saturating_sub(age_ms));
     }
 

@@ -47,7 +47,7 @@ def start_worker(cluster):
     assert until(90, lambda: rest("GET", "/connectors") == []), "the worker does not start"
 
 
-@case(fails="failed with nothing committed")
+@case
 def source_that_commits_by_interval_never_commits(cluster):
     """Four sources of Connect have transaction.boundary=interval, and the default 60 s. The control's interval is 55 s."""
     cluster.grow(3), start_worker(cluster)

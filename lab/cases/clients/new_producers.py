@@ -24,14 +24,14 @@ def newcomers(cluster, meanwhile):
     return failed and f"{len(failed)} of 300 producers fail: {max(failed, key=failed.count)}"
 
 
-@case(fails="of 300 producers fail")
+@case
 def cut_off_broker_fails_new_producers_of_franz_go(cluster):
     """One of three brokers is cut off from the others for 14 s, while transactional producers start. The control has no cut."""
     cluster.segment(3), cluster.grow(3)
     return newcomers(cluster, lambda: (FAULT and cluster.cut([3]), time.sleep(14), cluster.mend()))
 
 
-@case(fails="of 300 producers fail")
+@case
 def waiting_broker_fails_new_producers_of_franz_go(cluster):
     """All brokers are stopped, and one is back 6 s before the others, while transactional producers start. The control has no stop."""
     cluster.grow(3)

@@ -288,7 +288,7 @@ for group in sys.argv[2:]:
 """
 
 
-@case(fails="after the pause, where half a session is", flaky=True)
+@case
 def second_load_renews_a_dead_members_session(cluster):
     """One member of each group has been dead for 32 s of its 45. The coordinator's followers then pause for 14 s.
     In the control they pause for 5.5 s."""

@@ -10,7 +10,7 @@ from support.shares import order
 from support.stock_clients import server_list
 
 
-@case(fails="the whole group stood")
+@case
 def static_member_and_rebalance_wait_for_each_other(cluster):
     """A static member of Java restarts with group.protocol=consumer, and a third joins meanwhile. In the control it stays classic."""
     cluster.grow(1), cluster.create("t", "--partitions 6")

@@ -21,7 +21,7 @@ while True:
 """
 
 
-@case(fails="partitions have no owner")
+@case
 def static_member_that_restarts_amid_a_handover_orphans_partitions(cluster):
     """A cooperative static member ends while it gives partitions up, and restarts. In the control it ends once they have moved."""
     cluster.grow(3), cluster.create("t", "--partitions 4")

@@ -1,6 +1,6 @@
 //! The one way in which a connection ends. Its reason chooses how, and is counted.
 
-use super::{ConnectionId, Connections};
+use super::{Connection, ConnectionId, Connections};
 use crate::Output;
 
 /// Declares each reason with its label in the metrics.
@@ -62,6 +62,28 @@ reasons! {
     LeaderHungUp = "leader_hung_up",
 }
 
+impl Reason {
+    /// Nothing is wrong with the client or its settings, and it should ask again over a new connection.
+    fn invites_retry(self) -> bool {
+        use Reason::*;
+        match self {
+            LoginUndecided | RightsUnconfirmed | StaleMetadata | CutOff | CutOffAtStart | Misrouted
+            | LateRequest | ProducerMoved | CoordinatorLost | SplitSend | ErrorOverlooked
+            | BrokerOverlooked | AuditLogFull | LeaderHungUp => true,
+            Gone
+            | NotLoggedIn
+            | LoginFailed
+            | LoginTimedOut
+            | CredentialRevoked
+            | TokenExpired
+            | UnacknowledgedWriteFailed
+            | TooManyRefusals
+            | RequestTooLarge
+            | Unanswerable => false,
+        }
+    }
+}
+
 /// How many connections have ended since the broker started, for each reason.
 #[derive(Default)]
 pub(crate) struct Closed([u64; LABELS.len()]);
@@ -72,17 +94,29 @@ impl Closed {
     }
 }
 
+impl Connection {
+    /// A reset drops what the client has yet to read, so it never follows an answer other than the versions.
+    fn retries_only_if_reset(&self) -> bool {
+        let greetings = u64::from(self.greetings);
+        // After two resets franz-go greets in a version that names no software.
+        self.answered < greetings
+            || self.answered == greetings && self.profile.may_blame_settings_for_first_close()
+    }
+}
+
 impl Connections {
     /// Its unanswered requests get no answer, unless the reason has it drained.
     pub fn close(&mut self, id: ConnectionId, reason: Reason) {
         let Some(connection) = self.open.get_mut(&id) else { return };
+        let resets =
+            reason == Reason::CutOffAtStart || reason.invites_retry() && connection.retries_only_if_reset();
         match reason {
             Reason::UnacknowledgedWriteFailed => {
                 connection.is_draining = true;
                 return self.outputs.push(Output::Dismiss(id));
             }
             Reason::Gone => {}
-            Reason::CutOffAtStart => self.outputs.extend([Output::ResetOnClose(id), Output::Close(id)]),
+            _ if resets => self.outputs.extend([Output::ResetOnClose(id), Output::Close(id)]),
             _ => self.outputs.push(Output::Close(id)),
         }
         let reason = if connection.is_draining { Reason::UnacknowledgedWriteFailed } else { reason };

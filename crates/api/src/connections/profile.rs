@@ -19,6 +19,7 @@ const SARAMA: &str = "sarama";
 const NEWEST_PRODUCE_OF_AN_OLDER_SARAMA: i16 = 7;
 const NEWEST_FETCH_OF_OLD_KAFKA_PYTHON: i16 = 4;
 const NEWEST_FETCH_OF_KAFKA_GO: i16 = 10;
+const FIRST_OFFSET_FETCH_WITH_UNSTABLE: i16 = 7;
 
 /// Its client id unless that is set.
 const KAFKAJS: &[u8] = b"kafkajs";
@@ -214,6 +215,19 @@ impl ClientProfile {
     /// Sarama 1.45 never opens a closed connection again for an admin request.
     pub fn may_never_reconnect(self) -> bool {
         self.is_sarama
+    }
+
+    /// Franz-go takes an orderly close in place of its first answer for a missing login, and gives up. It retries after a reset.
+    /// Programs may give it another name.
+    pub fn may_blame_settings_for_first_close(self) -> bool {
+        self.has_named_software
+            && !(self.is_java || self.is_librdkafka || self.is_sarama || self.is_kafka_python)
+    }
+
+    /// Librdkafka asks again for only those committed offsets that it is told are unstable. If its assignment has changed
+    /// meanwhile, it starts from the offset beside that error, and takes the usual -1 for no commit.
+    pub fn retries_only_unstable_offsets(self, version: i16) -> bool {
+        self.is_librdkafka && version >= FIRST_OFFSET_FETCH_WITH_UNSTABLE
     }
 
     /// Librdkafka reconnects at once, unless its last connection is younger than 10 s.

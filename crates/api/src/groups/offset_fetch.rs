@@ -21,6 +21,14 @@ use crate::{Api, topics};
 /// Four bytes ask for an entry in the answer, which is built in one piece. So a request may name only so many
 /// partitions that its user cannot see, and its cost is bounded by what the cluster holds.
 const MOST_UNKNOWN: usize = 20_000;
+/// Librdkafka's `RD_KAFKA_OFFSET_STORED`, by which it knows that it has yet to learn the committed offset.
+const YET_TO_BE_ASKED: i64 = -1000;
+const PASSING_ERRORS: [ErrorCode; 4] = [
+    ErrorCode::NotCoordinator,
+    ErrorCode::CoordinatorNotAvailable,
+    ErrorCode::CoordinatorLoadInProgress,
+    ErrorCode::UnstableOffsetCommit,
+];
 
 impl Handler for OffsetFetchRequest {
     /// Shoal's own tools only look, and wait for no cut.
@@ -67,11 +75,19 @@ fn answer(request: OffsetFetchRequest, api: &mut Api, call: Call<'_>) {
     let ids = Vec::from_iter(groups.iter().map(|asked| asked.group_id.clone()));
     let parts = ids.iter().zip(questions).map(|(id, question)| Ok((id.as_str(), question?)));
     let rights = call.to.rights.clone();
+    let retries_only_unstable =
+        api.connections.profile(call.to.connection).retries_only_unstable_offsets(version);
     api.groups.ask(call, parts, move |image, answers| {
-        let groups = groups
-            .into_iter()
-            .zip(answers)
-            .map(|(asked, answer)| group(image, &rights, asked, answer, version, is_stable));
+        let groups = groups.into_iter().zip(answers).map(|(asked, answer)| {
+            let has_passing_error = PASSING_ERRORS.iter().any(|it| it.code() == answer.code());
+            // Version 1 can tell of an error only partition by partition.
+            let lists_refused = version < 2 || retries_only_unstable && has_passing_error;
+            let mut group = group(image, &rights, asked, answer, lists_refused, is_stable);
+            if retries_only_unstable {
+                ask_for_retry(&mut group);
+            }
+            group
+        });
         let mut groups = Vec::from_iter(groups);
         match version {
             8.. => OffsetFetchResponse::default().with_groups(groups),
@@ -99,7 +115,7 @@ fn group(
     rights: &Rights,
     asked: OffsetFetchRequestGroup,
     answer: Answered,
-    version: i16,
+    lists_refused: bool,
     requires_stable: bool,
 ) -> OffsetFetchResponseGroup {
     let code = answer.code();
@@ -107,8 +123,7 @@ fn group(
     let (committed, unstable) = match answer {
         Ok(Answer::Offsets(committed, pending)) if requires_stable => (committed, pending),
         Ok(Answer::Offsets(committed, _)) => (committed, Partitions::new()),
-        // Version 1 can tell of an error only partition by partition.
-        _ if version < 2 => Default::default(),
+        _ if lists_refused => Default::default(),
         _ => return response,
     };
     let named = match asked.topics {
@@ -147,6 +162,14 @@ fn group(
         OffsetFetchResponseTopics::default().with_partitions(partitions.collect()).with_name(name)
     });
     response.with_topics(topics.collect())
+}
+
+/// The group keeps its own error, by which the client looks for its coordinator.
+fn ask_for_retry(group: &mut OffsetFetchResponseGroup) {
+    let partitions = group.topics.iter_mut().flat_map(|topic| &mut topic.partitions);
+    for it in partitions.filter(|it| PASSING_ERRORS.iter().any(|error| error.code() == it.error_code)) {
+        (it.error_code, it.committed_offset) = (ErrorCode::UnstableOffsetCommit.code(), YET_TO_BE_ASKED);
+    }
 }
 
 /// Whether no record under the topic's name has had this epoch, as when a Go program leaves the field at zero. Java would ask where

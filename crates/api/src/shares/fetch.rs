@@ -22,6 +22,8 @@ const LARGEST_ANSWER: usize = 8 << 20;
 const MOST_RECORDS: u64 = 50_000;
 /// Java sends nothing for the time that it is told, not even acknowledgements. Its fetches get no records meanwhile anyway.
 const LONGEST_PAUSE: Duration = Duration::from_millis(500);
+/// Librdkafka repeats a refused fetch at once.
+const PAUSE_AFTER_REFUSAL: Duration = Duration::from_millis(100);
 const RECORD_LIMIT: i8 = 1;
 
 /// What the two requests have in common.
@@ -208,8 +210,26 @@ impl Api {
             self.connections.throttle(to.connection, QuotaKey::ConsumerByteRate).filter(|_| bytes > 0);
         let debt =
             throttle.map_or(Duration::ZERO, |it| self.connections.throttles.charge(now.at, &it, bytes));
+        if to.header.key == ApiKey::ShareFetch && bytes == 0 && has_lasting_error(&answer) {
+            self.connections.mute(to.connection, now.at + PAUSE_AFTER_REFUSAL);
+        }
         let frame = write(replicas, &to, debt.min(LONGEST_PAUSE), answer);
         self.connections.reply(to, frame);
+    }
+}
+
+/// One that neither a new session nor another leader would end.
+fn has_lasting_error(answer: &Result<Answer, ErrorCode>) -> bool {
+    use ErrorCode::*;
+    let lasts = |error| {
+        matches!(
+            error,
+            GroupAuthorizationFailed | TopicAuthorizationFailed | UnknownTopicId | UnknownTopicOrPartition
+        )
+    };
+    match answer {
+        Ok(answer) => answer.parts.values().filter_map(|it| it.error).any(lasts),
+        Err(error) => lasts(*error),
     }
 }
 

@@ -1,6 +1,6 @@
 //! How connections end, and what ends with them.
 
-use shoal_kafka_codec::messages::{ApiVersionsRequest, ListOffsetsRequest};
+use shoal_kafka_codec::messages::{ApiVersionsRequest, ListOffsetsRequest, MetadataRequest};
 use shoal_status::Modes;
 
 use crate::cluster::{Broker, Client, Cluster};
@@ -60,4 +60,27 @@ fn a_look_up_ends_when_the_broker_closes_its_connection() {
     assert!(cluster.frame(client).is_none() && cluster.closed.is_empty());
     cluster.wait(10);
     assert_eq!((&cluster.closed[..], cluster.brokers[0].deadline()), (&[client.id][..], None));
+}
+
+#[test]
+fn a_close_that_franz_go_would_take_for_a_missing_login_is_a_reset() {
+    for (software, has_had_an_answer, is_reset) in [
+        ("kgo", false, true),
+        ("rpk", false, true),
+        ("kgo", true, false),
+        ("apache-kafka-java", false, false),
+    ] {
+        let mut cluster = Cluster::new(1);
+        let client = misrouted(&mut cluster, 0);
+        cluster.call(client, 3, &ApiVersionsRequest::default().with_client_software_name(software.into()));
+        if has_had_an_answer {
+            cluster.call(client, 12, &MetadataRequest::default());
+        }
+        cluster.wait(1000);
+        assert_eq!(
+            (&cluster.closed[..], !cluster.reset.is_empty()),
+            (&[client.id][..], is_reset),
+            "{software}"
+        );
+    }
 }

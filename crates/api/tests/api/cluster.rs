@@ -31,6 +31,9 @@ pub struct Cluster {
     pub presences: Vec<u64>,
     pub password_checks: VecDeque<PasswordCheck>,
     pub closed: Vec<ConnectionId>,
+    /// Those of them that were not closed in order.
+    pub reset: Vec<ConnectionId>,
+    pub muted: Vec<ConnectionId>,
     /// What control planes would have carried.
     pub inquiries: Vec<replication::Inquiry>,
     /// The clients that have closed their sockets, of which their brokers have not heard.
@@ -140,6 +143,8 @@ impl Cluster {
             asked,
             password_checks,
             closed,
+            reset: Vec::new(),
+            muted: Vec::new(),
             gone: Vec::new(),
             presences: Vec::new(),
             inquiries: Vec::new(),
@@ -277,7 +282,7 @@ impl Cluster {
                 Output::Reply(connection, frame) => {
                     self.replies.get_mut(&connection).unwrap().push_back(frame)
                 }
-                Output::ResetOnClose(_) => {}
+                Output::ResetOnClose(connection) => self.reset.push(connection),
                 Output::Release(_) | Output::ToBorrower(_) => unreachable!("no request has a seat"),
                 Output::Close(connection) | Output::Dismiss(connection) => self.closed.push(connection),
                 Output::Probe(connection, frame) => {
@@ -287,7 +292,8 @@ impl Cluster {
                         self.brokers[me].api.handle_acknowledged(connection);
                     }
                 }
-                Output::Welcome(..) | Output::Mute(..) => {}
+                Output::Welcome(..) => {}
+                Output::Mute(connection, _) => self.muted.push(connection),
                 Output::CheckPassword(check) => self.password_checks.push_back(check),
                 Output::Admin { token, admin, fencing_token } => {
                     self.presences.extend(fencing_token.map(|it| it.present_at));
@@ -433,6 +439,12 @@ impl Cluster {
                 .any(|&key| key as i16 == R::KEY);
         let client = if is_step { self.greet(broker) } else { self.connect(broker) };
         self.call(client, version, request)
+    }
+
+    pub fn greet_as(&mut self, broker: usize, software: &'static str) -> Client {
+        let client = self.connect(broker);
+        self.call(client, 3, &ApiVersionsRequest::default().with_client_software_name(software.into()));
+        client
     }
 
     /// A new connection that has asked for the versions. Without that, a request about a transaction may have to come twice.

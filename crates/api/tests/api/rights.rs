@@ -163,6 +163,16 @@ fn a_user_without_any_right_is_hung_up_on_for_a_huge_request() {
 }
 
 #[test]
+fn a_share_member_without_rights_is_paused_after_each_refusal() {
+    let mut cluster = Cluster::locked(1).upgraded();
+    cluster.commit([Record::AclAdded(allowing("ann", Read, Group, samples::GROUP))]);
+    for (count, user) in [(1, "nobody"), (2, "ann")] {
+        assert!(attempt(&mut cluster, user, ApiKey::ShareFetch, 1).refused);
+        assert_eq!(cluster.muted.len(), count);
+    }
+}
+
+#[test]
 fn a_user_without_any_right_gets_no_fetch_session() {
     let mut cluster = Cluster::locked(1);
     cluster.commit([Record::AclAdded(allowing("ann", Read, Topic, TOPIC))]);

@@ -20,6 +20,7 @@ use crate::samples::{GROUP, TRANSACTIONAL_ID, add, of};
 use Flow::{Explicit, Implicit};
 
 const TIMEOUT_MS: i32 = 10_000;
+const ABORTED_AFTER_MS: u64 = 11_000;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Flow {
@@ -52,6 +53,14 @@ fn init(was: Option<ProducerEpoch>) -> InitProducerIdRequest {
     of(|it: &mut InitProducerIdRequest| {
         (it.transactional_id, it.transaction_timeout_ms) = (Some(id()), TIMEOUT_MS);
         (it.producer_id, it.producer_epoch) = (producer.into(), epoch);
+    })
+}
+
+fn stable_offsets() -> OffsetFetchRequest {
+    of(|it: &mut OffsetFetchRequest| {
+        let asked = add(it.topics.insert(Vec::new()));
+        (asked.name, asked.partition_indexes, it.group_id, it.require_stable) =
+            (topic(), vec![0], GroupId(GROUP.into()), true);
     })
 }
 
@@ -91,11 +100,7 @@ impl Cluster {
     }
 
     fn stable_offset(&mut self) -> Outcome<i64> {
-        let request = of(|it: &mut OffsetFetchRequest| {
-            let asked = add(it.topics.insert(Vec::new()));
-            (asked.name, asked.partition_indexes, it.group_id, it.require_stable) =
-                (topic(), vec![0], GroupId(GROUP.into()), true);
-        });
+        let request = stable_offsets();
         let found =
             self.ask(self.led_by(self.home_of_group()), 7, &request).topics.remove(0).partitions.remove(0);
         outcome(found.error_code).map(|()| found.committed_offset)
@@ -467,7 +472,7 @@ fn a_commit_whose_answer_was_lost_is_confirmed_even_after_its_producer_is_fenced
 fn a_producer_whose_transaction_has_timed_out_cannot_commit_it_but_may_go_on() {
     in_both_flows(|cluster, mut producer| {
         producer.write(cluster, 0).unwrap();
-        cluster.wait(TIMEOUT_MS as u64 - 100);
+        cluster.wait(ABORTED_AFTER_MS - 100);
         assert_eq!(cluster.readable(0), (0, true));
         cluster.wait(200);
         assert_eq!((cluster.readable(0), producer.end(cluster, true)), ((0, false), Err(ProducerFenced)));
@@ -475,6 +480,25 @@ fn a_producer_whose_transaction_has_timed_out_cannot_commit_it_but_may_go_on() {
         (producer.me.epoch, producer.sequences) = (response.producer_epoch, [0; 3]);
         producer.transact(cluster, &[0]);
         assert_eq!(cluster.readable(0), (1, false));
+    });
+}
+
+#[test]
+fn a_producer_that_commits_as_often_as_its_time_out_is_in_time() {
+    in_both_flows(|cluster, mut producer| {
+        producer.write(cluster, 0).unwrap();
+        cluster.wait(TIMEOUT_MS as u64 + 500);
+        assert_eq!((producer.end(cluster, true), cluster.readable(0)), (Ok(()), (1, false)));
+    });
+}
+
+#[test]
+fn librdkafka_gets_no_offset_beside_an_open_transactions_that_it_would_take_for_no_commit() {
+    in_both_flows(|cluster, producer| {
+        producer.commit_offset(cluster, 5).unwrap();
+        let client = cluster.greet_as(cluster.led_by(cluster.home_of_group()), "librdkafka");
+        let found = cluster.call(client, 7, &stable_offsets()).topics.remove(0).partitions.remove(0);
+        assert_eq!((outcome(found.error_code), found.committed_offset), (Err(UnstableOffsetCommit), -1000));
     });
 }
 

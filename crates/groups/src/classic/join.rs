@@ -8,7 +8,7 @@ use super::member::Member;
 use super::{Classic, PROMISE_BYTES, Phase, subscription};
 use crate::consumer::Consumer;
 use crate::context::Context;
-use crate::embedded::CONSUMERS;
+use crate::embedded::{CONSUMERS, must_revoke};
 use crate::limits::{LONGEST_ID, MEMBER_BYTES, MOST_MEMBERS, MOST_PROTOCOLS};
 use crate::record::Key;
 use crate::roster::Listed;
@@ -59,6 +59,10 @@ impl Classic {
                 return Ok(Some(Answer::Joined(self.joined(&id))));
             }
         } else {
+            let was_handing_over = || {
+                let subscription = former.metadata(&self.generation.protocol);
+                subscription.is_some_and(|it| must_revoke(cx.world.image, it, &former.assignment))
+            };
             let fits_its_place = phase == Phase::Stable
                 && protocol_type == self.generation.protocol_type
                 && member
@@ -67,7 +71,8 @@ impl Classic {
                     .map(|(name, _)| name)
                     .eq(former.protocols.iter().map(|(name, _)| name))
                 && (protocol_type != CONSUMERS
-                    || subscription::are_alike(member.subscription(), former.subscription()));
+                    || subscription::are_alike(member.subscription(), former.subscription())
+                        && !was_handing_over());
             if fits_its_place {
                 mark!("groups: a static classic member takes its old place");
                 return Ok(Some(Answer::Joined(self.succeed(cx, former_id, id, member, can_skip_assigning))));

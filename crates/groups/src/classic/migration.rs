@@ -9,6 +9,19 @@ use crate::migration::Migrant;
 use crate::record::Key;
 
 impl Classic {
+    /// A static member has restarted with the consumer protocol. It waits for the rebalance, which must not wait for it.
+    pub fn stop_waiting_for(&mut self, cx: &mut Context, instance: &Option<String>) {
+        if self.generation.protocol_type == CONSUMERS
+            && self.generation.phase != Phase::Stable
+            && let Some(former) = self.members.holder_of(instance)
+        {
+            self.begin_joining(cx);
+            self.remove(cx, &former, Refusal::FencedInstance);
+            self.end_joining_if_ready(cx);
+            cx.reshaped = true;
+        }
+    }
+
     /// Its generation and its members, which stay here until it is [cleared](Self::clear).
     pub fn migrants(&self, cx: &Context) -> Result<(i32, Vec<Migrant>), Refusal> {
         if self.generation.protocol_type != CONSUMERS {

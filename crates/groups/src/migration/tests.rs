@@ -74,6 +74,10 @@ impl Rig {
     }
 
     fn ask(&mut self, question: Question) -> Outcome {
+        self.put(question).or_else(|| self.pass(Duration::from_secs(1))).expect("an answer")
+    }
+
+    fn put(&mut self, question: Question) -> Option<Outcome> {
         let asked = Asked {
             ticket: Ticket(0),
             account: Account::UNBOUND,
@@ -81,8 +85,7 @@ impl Rig {
             group: "g",
             question,
         };
-        let answer = self.act(|shard, world| _ = shard.handle(world, asked));
-        answer.or_else(|| self.pass(Duration::from_secs(1))).expect("an answer")
+        self.act(|shard, world| _ = shard.handle(world, asked))
     }
 
     fn partitions(&self, indexes: &[i32]) -> Partitions {
@@ -90,23 +93,7 @@ impl Rig {
     }
 
     fn join(&mut self, caller: &mut Caller, owned: &[i32]) -> Result<Joined, Refusal> {
-        let owned =
-            TopicPartition::default().with_topic(TopicName("t".into())).with_partitions(owned.to_vec());
-        let subscription = ConsumerProtocolSubscription::default().with_topics(vec!["t".into()]);
-        let mut metadata = Vec::new();
-        metadata.put_i16(1);
-        subscription.with_owned_partitions(vec![owned]).encode(&mut metadata, 1).unwrap();
-        let Answer::Joined(joined) = self.ask(Question::Join(Join {
-            caller: caller.clone(),
-            client: Client::default(),
-            session: SESSION,
-            rebalance_timeout: REBALANCE,
-            protocol_type: "consumer".into(),
-            protocols: vec![("sticky".into(), metadata.into())],
-            takes_id_first: false,
-            can_skip_assigning: true,
-        }))?
-        else {
+        let Answer::Joined(joined) = self.ask(Question::Join(join_of(caller, owned)))? else {
             panic!("no answer to a join")
         };
         (caller.member, caller.epoch) = (joined.member.clone(), Some(joined.generation));
@@ -162,6 +149,24 @@ impl Rig {
             Members::Consumer { members, .. } => members.into_iter().map(|it| it.id).collect(),
         };
         (summary.kind, ids)
+    }
+}
+
+fn join_of(caller: &Caller, owned: &[i32]) -> Join {
+    let owned = TopicPartition::default().with_topic(TopicName("t".into())).with_partitions(owned.to_vec());
+    let subscription = ConsumerProtocolSubscription::default().with_topics(vec!["t".into()]);
+    let mut metadata = Vec::new();
+    metadata.put_i16(1);
+    subscription.with_owned_partitions(vec![owned]).encode(&mut metadata, 1).unwrap();
+    Join {
+        caller: caller.clone(),
+        client: Client::default(),
+        session: SESSION,
+        rebalance_timeout: REBALANCE,
+        protocol_type: "consumer".into(),
+        protocols: vec![("sticky".into(), metadata.into())],
+        takes_id_first: false,
+        can_skip_assigning: true,
     }
 }
 
@@ -252,4 +257,35 @@ fn the_change_waits_for_a_rebalance_and_is_refused_for_an_assignor_with_data_of_
     rig.sync(&old, Bytes::from_static(&[0, 0, 0, 0, 0, 0, 0, 0, 0, 1, 7]));
     assert_eq!(rig.beat(Step::Join, None), Err(Refusal::OWN_ASSIGNOR));
     assert_eq!((rig.heartbeat(&old), rig.members().0), (Ok(Answer::Done), Kind::Classic));
+}
+
+#[test]
+fn a_rebalance_does_not_wait_for_a_static_member_that_waits_for_it() {
+    let (mut rig, _) = classic(Some("a"), &[], ALL);
+    let mut other = Caller::default();
+    let join = Question::Join(join_of(&other, &[]));
+    assert_eq!(rig.put(join), None, "it waits for the static member");
+    assert_eq!(rig.beat(Step::Join, Some("a")), Err(Refusal::Unsettled));
+    let (_, members) = rig.members();
+    assert_eq!(members.len(), 1, "the rebalance still waits");
+    (other.member, other.epoch) = (members[0].clone(), Some(2));
+    rig.sync(&other, write_assignment(&rig.image, &rig.partitions(ALL)));
+    assert_eq!(rig.beat(Step::Join, Some("a")), Ok(0));
+}
+
+#[test]
+fn nor_does_a_group_of_one() {
+    let (mut rig, mut old) = classic(Some("a"), &[], ALL);
+    rig.join(&mut old, &[]).unwrap();
+    assert_eq!(rig.beat(Step::Join, Some("a")), Ok(4));
+    assert_eq!(Rig::loaded(&rig.log).members(), (Kind::Consumer, vec!["new".into()]));
+}
+
+#[test]
+fn a_static_member_that_restarts_before_it_has_handed_over_begins_the_second_round() {
+    for (assigned, generation) in [(ALL, 1), (&ALL[..2], 2)] {
+        let (mut rig, old) = classic(Some("a"), ALL, assigned);
+        let joined = rig.join(&mut Caller { instance: old.instance, ..Caller::default() }, &[]).unwrap();
+        assert_eq!((joined.generation, joined.skip_assigning), (generation, generation == 1));
+    }
 }

@@ -371,6 +371,23 @@ fn a_coordinator_that_loads_again_gives_a_long_silent_member_just_half_a_session
 }
 
 #[test]
+fn and_no_more_if_it_loads_twice_in_one_outage() {
+    let mut cluster = cluster(4);
+    let [mut a, mut b] = pair(&mut cluster);
+    shares(&mut cluster, &mut [&mut a, &mut b]);
+    cluster.wait(SESSION_MS - 6000);
+    assert_eq!(a.beat(&mut cluster), OK);
+    cluster.silent = true;
+    let client = cluster.connect(0);
+    cluster.send(client, 1, &a.full.clone().with_member_epoch(a.epoch));
+    cluster.wait(5000);
+    assert!(cluster.frame(client).is_some());
+    load_again(&mut cluster, &a, 0);
+    cluster.wait(SESSION_MS / 2);
+    assert_eq!(shares(&mut cluster, &mut [&mut a]), [4], "a dead member has got a second session");
+}
+
+#[test]
 fn but_a_whole_one_to_a_member_that_was_silent_only_while_nobody_was_answered() {
     let mut cluster = cluster(4);
     let [mut a, mut b] = pair(&mut cluster);

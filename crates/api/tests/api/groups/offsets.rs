@@ -335,3 +335,20 @@ fn an_epoch_that_the_topic_never_had_is_handed_on_only_if_it_may_be_a_namesakes(
         assert_eq!((partition.committed_offset, partition.committed_leader_epoch), (5, told), "{software}");
     }
 }
+
+#[test]
+fn librdkafka_is_told_to_ask_again_for_each_partition_when_its_coordinator_has_moved() {
+    let mut cluster = cluster(1);
+    let named = OffsetFetchRequestTopic::default().with_name(TopicName(TOPIC.into()));
+    let request = fetch_all().with_topics(Some(vec![named.with_partition_indexes(vec![0])]));
+    let mut told = |software, broker| {
+        let client = cluster.greet_as(broker, software);
+        let response = cluster.call(client, 7, &request);
+        let partitions = response.topics.iter().flat_map(|topic| &topic.partitions);
+        (response.error_code, Vec::from_iter(partitions.map(|it| (it.error_code, it.committed_offset))))
+    };
+    let (moved, unstable) = (ErrorCode::NotCoordinator.code(), ErrorCode::UnstableOffsetCommit.code());
+    assert_eq!(told("librdkafka", 1), (moved, vec![(unstable, -1000)]));
+    assert_eq!(told("librdkafka", 0), (OK, vec![(OK, -1)]));
+    assert_eq!(told("apache-kafka-java", 1), (moved, vec![]));
+}

@@ -73,7 +73,7 @@ fn a_new_coordinator_hangs_up_only_on_a_connection_that_may_be_the_producers() {
 #[test]
 fn after_its_time_out_a_producer_is_awaited_only_once_it_has_asked_some_broker_for_its_coordinator() {
     let (mut cluster, _, left) = about_to_send_offsets(LIBRDKAFKA);
-    assert!(is_closed_within(&mut cluster, left, TIMEOUT_MS as u64 + 100));
+    assert!(is_closed_within(&mut cluster, left, ABORTED_AFTER_MS + 100));
     let bystander = greeted(&mut cluster, LIBRDKAFKA);
     assert!(!is_closed_within(&mut cluster, bystander, 20_000));
 
@@ -103,7 +103,7 @@ fn with_a_quota() -> (Cluster, Producer, Client) {
 fn one_with_a_quota_is_left_alone_until_its_time_out() {
     let (mut cluster, producer, client) = with_a_quota();
     cluster.call(client, 3, &producer.adding_offsets());
-    assert!(!is_closed_within(&mut cluster, client, TIMEOUT_MS as u64 - 100));
+    assert!(!is_closed_within(&mut cluster, client, ABORTED_AFTER_MS - 100));
     assert!(is_closed_within(&mut cluster, client, 1700));
 }
 
