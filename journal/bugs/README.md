@@ -3,7 +3,7 @@
 Each has a file that tells how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. A bug's kind is (A) lost data, (B) a wrong answer,
 (C) a crash or hang, (D) a security hole, or (E) another broken promise. What is left of each is under [Known issues](../../docs/known-issues.md).
 
-## Fixed (888)
+## Fixed (896)
 
 - **Lost data:** [a-seed-outvotes-a-survivor](a-seed-outvotes-a-survivor.md), [abandoned-request](abandoned-request.md),
   [another-kafka-brokers-retention-empties-the-copy](another-kafka-brokers-retention-empties-the-copy.md),
@@ -172,8 +172,9 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [two-stale-brokers-of-kafka-mislead-a-mirror](two-stale-brokers-of-kafka-mislead-a-mirror.md), [undated-beside-old](undated-beside-old.md),
   [unlisted-topic-passes-for-deleted](unlisted-topic-passes-for-deleted.md), [uploaded-records-are-given-up](uploaded-records-are-given-up.md),
   [user-who-may-not-read-a-queue-has-its-records-given-up](user-who-may-not-read-a-queue-has-its-records-given-up.md),
-  [waiting-dead-letters-are-dropped](waiting-dead-letters-are-dropped.md), [wide-split-sends-still-lose-records](wide-split-sends-still-lose-records.md),
-  [yield-to-a-blank-copy](yield-to-a-blank-copy.md), [zero-hours-empty-topics-amid-an-upgrade](zero-hours-empty-topics-amid-an-upgrade.md),
+  [waiting-dead-letters-are-dropped](waiting-dead-letters-are-dropped.md), [waiting-librdkafka-forgets-its-commit](waiting-librdkafka-forgets-its-commit.md),
+  [wide-split-sends-still-lose-records](wide-split-sends-still-lose-records.md), [yield-to-a-blank-copy](yield-to-a-blank-copy.md),
+  [zero-hours-empty-topics-amid-an-upgrade](zero-hours-empty-topics-amid-an-upgrade.md),
   [zero-hours-of-retention-are-set-without-a-question](zero-hours-of-retention-are-set-without-a-question.md), [zeroed-journal](zeroed-journal.md).
 - **Wrong answers:** [abort-of-a-committed-transaction-succeeds](abort-of-a-committed-transaction-succeeds.md),
   [aborted-offsets-count-over-an-open-socket](aborted-offsets-count-over-an-open-socket.md),
@@ -383,7 +384,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [many-batches-of-one-producer](many-batches-of-one-producer.md), [many-groups-freeze-the-health-checks](many-groups-freeze-the-health-checks.md),
   [many-producers-stop-a-standbys-cuts](many-producers-stop-a-standbys-cuts.md), [many-topics-put-off-the-first-cut](many-topics-put-off-the-first-cut.md),
   [mirror-stops-at-replaced-transactions](mirror-stops-at-replaced-transactions.md), [move-to-full-disk](move-to-full-disk.md),
-  [moved-cluster-never-uploads-to-a-store-with-hiccups](moved-cluster-never-uploads-to-a-store-with-hiccups.md), [moving-leader-stays](moving-leader-stays.md),
+  [moved-cluster-never-uploads-to-a-store-with-hiccups](moved-cluster-never-uploads-to-a-store-with-hiccups.md),
+  [moved-coordinator-strands-librdkafka](moved-coordinator-strands-librdkafka.md), [moving-leader-stays](moving-leader-stays.md),
   [name-stays-held-after-its-broker-is-back](name-stays-held-after-its-broker-is-back.md),
   [new-config-value-stops-the-controller](new-config-value-stops-the-controller.md),
   [new-leader-of-a-newly-tiered-topic-needs-the-store](new-leader-of-a-newly-tiered-topic-needs-the-store.md),
@@ -417,11 +419,14 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [single-copy-stalls-behind-a-deletion](single-copy-stalls-behind-a-deletion.md),
   [single-copy-stalls-while-the-source-deletes](single-copy-stalls-while-the-source-deletes.md), [skip-never-fills](skip-never-fills.md),
   [slow-consumer-starves](slow-consumer-starves.md), [slow-voters-demote-nobody](slow-voters-demote-nobody.md),
+  [source-that-commits-by-interval-never-commits](source-that-commits-by-interval-never-commits.md),
   [spare-member-leaves-a-topic-unread](spare-member-leaves-a-topic-unread.md), [stale-names](stale-names.md),
-  [start-on-a-full-disk-crawls](start-on-a-full-disk-crawls.md), [stop-before-the-raise-is-not-believed](stop-before-the-raise-is-not-believed.md),
-  [stop-during-change-of-voters](stop-during-change-of-voters.md), [stuck-io-thread-goes-unnoticed](stuck-io-thread-goes-unnoticed.md),
-  [sync-while-loading](sync-while-loading.md), [thread-limit-ends-the-broker](thread-limit-ends-the-broker.md),
-  [tiering-begins-while-the-store-is-away](tiering-begins-while-the-store-is-away.md),
+  [start-on-a-full-disk-crawls](start-on-a-full-disk-crawls.md),
+  [static-member-and-rebalance-wait-for-each-other](static-member-and-rebalance-wait-for-each-other.md),
+  [static-member-that-restarts-amid-a-handover-orphans-partitions](static-member-that-restarts-amid-a-handover-orphans-partitions.md),
+  [stop-before-the-raise-is-not-believed](stop-before-the-raise-is-not-believed.md), [stop-during-change-of-voters](stop-during-change-of-voters.md),
+  [stuck-io-thread-goes-unnoticed](stuck-io-thread-goes-unnoticed.md), [sync-while-loading](sync-while-loading.md),
+  [thread-limit-ends-the-broker](thread-limit-ends-the-broker.md), [tiering-begins-while-the-store-is-away](tiering-begins-while-the-store-is-away.md),
   [two-cut-off-brokers-keep-their-producers](two-cut-off-brokers-keep-their-producers.md),
   [uncommitted-kafkajs-keeps-a-dead-follower](uncommitted-kafkajs-keeps-a-dead-follower.md),
   [unfitting-patches-raise-no-alarm](unfitting-patches-raise-no-alarm.md), [unheard-partition-stays-taken](unheard-partition-stays-taken.md),
@@ -476,6 +481,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [compaction-of-default-segments-never-fits](compaction-of-default-segments-never-fits.md),
   [copy-of-a-standby-of-kafka-fails](copy-of-a-standby-of-kafka-fails.md), [crash-beside-silent-voter](crash-beside-silent-voter.md),
   [crash-while-starting-costs-trust](crash-while-starting-costs-trust.md), [crawling-leader-answers-too-late](crawling-leader-answers-too-late.md),
+  [cut-off-broker-fails-new-producers-of-franz-go](cut-off-broker-fails-new-producers-of-franz-go.md),
   [cut-off-broker-holds-up-deletions](cut-off-broker-holds-up-deletions.md), [damage-not-read-again](damage-not-read-again.md),
   [damaged-bundle-stalls-an-erasure](damaged-bundle-stalls-an-erasure.md), [damaged-copy-cannot-lead](damaged-copy-cannot-lead.md),
   [damaged-log-holds-shared-files](damaged-log-holds-shared-files.md), [dashboard-keeps-old-authority](dashboard-keeps-old-authority.md),
@@ -546,9 +552,9 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [ready-though-out-of-sync-not-found-slow](ready-though-out-of-sync-not-found-slow.md), [reassignment-undone](reassignment-undone.md),
   [record-deleted-before-its-upload-is-never-erased](record-deleted-before-its-upload-is-never-erased.md),
   [recovery-from-before-the-upgrade-is-told-no-deed](recovery-from-before-the-upgrade-is-told-no-deed.md),
-  [refused-object-is-called-an-outage](refused-object-is-called-an-outage.md), [removed-copy-is-only-set-aside](removed-copy-is-only-set-aside.md),
-  [repeated-damage-voids-election](repeated-damage-voids-election.md), [repeated-markers-crowd-a-link](repeated-markers-crowd-a-link.md),
-  [repeated-promotion-leaves-the-source-open](repeated-promotion-leaves-the-source-open.md),
+  [refused-object-is-called-an-outage](refused-object-is-called-an-outage.md), [reload-renews-a-dead-members-session](reload-renews-a-dead-members-session.md),
+  [removed-copy-is-only-set-aside](removed-copy-is-only-set-aside.md), [repeated-damage-voids-election](repeated-damage-voids-election.md),
+  [repeated-markers-crowd-a-link](repeated-markers-crowd-a-link.md), [repeated-promotion-leaves-the-source-open](repeated-promotion-leaves-the-source-open.md),
   [replay-of-mixed-batches-takes-twice-the-memory](replay-of-mixed-batches-takes-twice-the-memory.md),
   [restart-fails-all-later-transactions-without-keys](restart-fails-all-later-transactions-without-keys.md),
   [restarted-lone-leader-hides-more](restarted-lone-leader-hides-more.md), [restarts-starve-scrub](restarts-starve-scrub.md),
@@ -560,7 +566,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [right-timestamps-are-refused](right-timestamps-are-refused.md), [rivals-both-make-way](rivals-both-make-way.md),
   [runbook-waits-for-ever](runbook-waits-for-ever.md), [searches-by-time-take-the-data-thread](searches-by-time-take-the-data-thread.md),
   [seed-name-is-gone](seed-name-is-gone.md), [seek-cannot-make-a-share-group](seek-cannot-make-a-share-group.md),
-  [share-group-locks-compacted-offsets](share-group-locks-compacted-offsets.md), [shedding-never-begins](shedding-never-begins.md),
+  [share-group-locks-compacted-offsets](share-group-locks-compacted-offsets.md),
+  [share-member-without-rights-asks-in-a-loop](share-member-without-rights-asks-in-a-loop.md), [shedding-never-begins](shedding-never-begins.md),
   [short-lines-too-large](short-lines-too-large.md), [slow-and-lossy-leader](slow-and-lossy-leader.md),
   [slow-broker-fails-readiness](slow-broker-fails-readiness.md), [slow-network-drops-followers](slow-network-drops-followers.md),
   [slower-disk-carousel](slower-disk-carousel.md), [slower-disk-then-blackout](slower-disk-then-blackout.md),
@@ -578,7 +585,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [user-stops-restarts](user-stops-restarts.md), [voter-killed-amid-a-rewrite-is-a-suspect](voter-killed-amid-a-rewrite-is-a-suspect.md),
   [woken-broker-says-ready](woken-broker-says-ready.md), [wrong-advice](wrong-advice.md), [young-gap](young-gap.md).
 
-## Partly fixed (33)
+## Partly fixed (32)
 
 - **Wrong answers:** [keyless-kafkajs-stores-twice](keyless-kafkajs-stores-twice.md), [second-given-up-offsets-count](second-given-up-offsets-count.md).
 - **Crashes and hangs:** [client-of-a-whole-minority-stays](client-of-a-whole-minority-stays.md),
@@ -594,8 +601,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
 - **Other broken promises:** [concurrent-changes-are-refused](concurrent-changes-are-refused.md),
   [deleted-key-stays-in-a-huge-mirrored-batch](deleted-key-stays-in-a-huge-mirrored-batch.md), [flood-refuses-writes](flood-refuses-writes.md),
   [other-clients-wait](other-clients-wait.md), [proposed-without-controller](proposed-without-controller.md),
-  [reload-renews-a-dead-members-session](reload-renews-a-dead-members-session.md), [retry-across-a-change-of-form](retry-across-a-change-of-form.md),
-  [search-passes-over-a-huge-mirrored-batch](search-passes-over-a-huge-mirrored-batch.md),
+  [retry-across-a-change-of-form](retry-across-a-change-of-form.md), [search-passes-over-a-huge-mirrored-batch](search-passes-over-a-huge-mirrored-batch.md),
   [slow-crowd-stalls-a-quick-producer](slow-crowd-stalls-a-quick-producer.md), [sometimes-in-time](sometimes-in-time.md),
   [starved-failover-is-late](starved-failover-is-late.md), [unlisted-client-waits](unlisted-client-waits.md).
 
@@ -615,7 +621,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [refused-voter-cannot-stand-in](refused-voter-cannot-stand-in.md), [two-of-three-return-in-vain](two-of-three-return-in-vain.md),
   [wiped-plus-dead-stops](wiped-plus-dead-stops.md).
 
-## There was no time for these (55)
+## There was no time for these (50)
 
 - **Lost data:** [clone-with-its-memory-is-the-original](clone-with-its-memory-is-the-original.md),
   [given-up-change-undoes-a-later-one](given-up-change-undoes-a-later-one.md),
@@ -634,19 +640,14 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [deleted-segments-wait-for-a-checkpoint-without-room](deleted-segments-wait-for-a-checkpoint-without-room.md),
   [helm-rollback-stops-brokers-that-were-not-drained](helm-rollback-stops-brokers-that-were-not-drained.md),
   [hung-follower-beside-a-restarted-leader](hung-follower-beside-a-restarted-leader.md), [leader-must-compact-first](leader-must-compact-first.md),
-  [moved-coordinator-strands-librdkafka](moved-coordinator-strands-librdkafka.md), [no-controller-unexplained](no-controller-unexplained.md),
-  [restore-ends-a-quiet-idempotent-producer](restore-ends-a-quiet-idempotent-producer.md),
+  [no-controller-unexplained](no-controller-unexplained.md), [restore-ends-a-quiet-idempotent-producer](restore-ends-a-quiet-idempotent-producer.md),
   [restore-of-a-tiered-topic-fills-the-disks](restore-of-a-tiered-topic-fills-the-disks.md),
   [shortened-retention-frees-nothing-before-the-raise](shortened-retention-frees-nothing-before-the-raise.md),
-  [source-that-commits-by-interval-never-commits](source-that-commits-by-interval-never-commits.md),
-  [static-member-and-rebalance-wait-for-each-other](static-member-and-rebalance-wait-for-each-other.md),
-  [static-member-that-restarts-amid-a-handover-orphans-partitions](static-member-that-restarts-amid-a-handover-orphans-partitions.md),
   [stuck-thread-cannot-refuse](stuck-thread-cannot-refuse.md), [transactional-producer-hangs-behind-proxies](transactional-producer-hangs-behind-proxies.md).
 - **Security holes:** [user-that-is-deleted-amid-a-drill-stays-at-the-standby](user-that-is-deleted-amid-a-drill-stays-at-the-standby.md).
 - **Other broken promises:** [answered-deletion-bars-the-next](answered-deletion-bars-the-next.md), [broken-hook-stops-brokers](broken-hook-stops-brokers.md),
   [catching-up-crawls-on-far-links](catching-up-crawls-on-far-links.md),
   [clocks-that-were-always-behind-refuse-right-timestamps](clocks-that-were-always-behind-refuse-right-timestamps.md),
-  [cut-off-broker-fails-new-producers-of-franz-go](cut-off-broker-fails-new-producers-of-franz-go.md),
   [deleted-named-topic-stops-the-backup-after-next](deleted-named-topic-stops-the-backup-after-next.md),
   [deleted-topic-keeps-its-room-behind-one-small-segment](deleted-topic-keeps-its-room-behind-one-small-segment.md),
   [demoted-leader-returns-beside-a-fenced-follower](demoted-leader-returns-beside-a-fenced-follower.md),
@@ -661,7 +662,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [topic-replicas-pins-two-replicas-to-one-rack](topic-replicas-pins-two-replicas-to-one-rack.md),
   [topic-replicas-takes-back-a-leave-to-stop](topic-replicas-takes-back-a-leave-to-stop.md), [upload-outlasts-its-topic](upload-outlasts-its-topic.md).
 
-## No test shows these yet (37)
+## No test shows these yet (36)
 
 - **Lost data:** [backup-of-the-last-second-passes-for-a-move](backup-of-the-last-second-passes-for-a-move.md),
   [stale-majority-on-zookeeper-misleads-a-mirror](stale-majority-on-zookeeper-misleads-a-mirror.md).
@@ -686,8 +687,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [erasure-behind-a-damaged-bundle-is-late](erasure-behind-a-damaged-bundle-is-late.md), [folder-outgrows-its-records](folder-outgrows-its-records.md),
   [follower-leaves-as-its-leader-is-demoted](follower-leaves-as-its-leader-is-demoted.md),
   [four-tests-fail-on-a-starved-machine](four-tests-fail-on-a-starved-machine.md), [leader-that-two-cannot-reach-stays](leader-that-two-cannot-reach-stays.md),
-  [rare-seeds-stall](rare-seeds-stall.md), [share-member-without-rights-asks-in-a-loop](share-member-without-rights-asks-in-a-loop.md),
-  [three-cases-failed-once-on-a-busy-machine](three-cases-failed-once-on-a-busy-machine.md),
+  [rare-seeds-stall](rare-seeds-stall.md), [three-cases-failed-once-on-a-busy-machine](three-cases-failed-once-on-a-busy-machine.md),
   [uncommitted-batch-stays-in-a-shared-file](uncommitted-batch-stays-in-a-shared-file.md),
   [uploading-deciders-pass-their-budget](uploading-deciders-pass-their-budget.md).
 

@@ -10,4 +10,4 @@
 
 **Found by:** an independent check of 0.5.0, which compared the list of known issues with the journal and tried the commands.
 
-It is untraced. See [the check of several deciders](../check-of-several-deciders.md) and [that of moving deciders](../check-of-moving-deciders-and-the-upgrade.md). The case `rebalance-stands-beside-a-survivor` stood for 50 s in one of four runs.
+It is untraced. See [the check of several deciders](../check-of-several-deciders.md) and [that of moving deciders](../check-of-moving-deciders-and-the-upgrade.md). What looked like it in `rebalance-stands-beside-a-survivor` was [that case's own mistake](rebalance-stands-five-minutes.md).

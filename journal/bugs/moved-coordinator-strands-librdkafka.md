@@ -1,19 +1,16 @@
 # moved-coordinator-strands-librdkafka
 
-**Status:** open, no time. **Kind:** C.
-
-**Feature:** consuming. **Title:** A moved coordinator strands a librdkafka consumer.
-
-**What is left:** If its coordinator moves while it waits for a transaction's offsets, a librdkafka consumer never fetches that partition. Restart it on NOT_COORDINATOR.
-
-**Met:** in one fault.
-
-**Test:** `moved-coordinator-strands-librdkafka`.
+**Status:** fixed. **Kind:** C.
 
 **Found by:** an independent check of 0.5.0.
 
-**How it showed.** The member got one NOT_COORDINATOR, kept its partition, and read nothing. Kafka fails too. It breaks P59.
+**How it showed.** A member waited for a transaction's offsets, and its coordinator moved. It got one NOT_COORDINATOR, kept its partition, and read nothing. Kafka fails too.
 
-**The cause,** by reading. librdkafka does not retry an OffsetFetch whose error comes without partitions.
+**The cause.** Librdkafka looks for its coordinator after that error, but does not repeat the OffsetFetch. It repeats one in which a partition is unstable.
 
-**A fix to try.** List the partitions with UNSTABLE_OFFSET_COMMIT, which is as true.
+**The fix.** For librdkafka, an answer with a passing error lists each partition that was asked for, with UNSTABLE_OFFSET_COMMIT. The group keeps its own error, so the client does both.
+That alone would have made it [skip records](waiting-librdkafka-forgets-its-commit.md), so the offset beside the error matters too.
+
+**The tests.** The case, and `librdkafka_is_told_to_ask_again_for_each_partition_when_its_coordinator_has_moved`.
+
+**The cost.** One more answer that differs from Kafka's.

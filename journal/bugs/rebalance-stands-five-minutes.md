@@ -30,4 +30,6 @@ The report also named Debian's kcat, which [stays as long with a dead follower](
 
 **The cost.** When its coordinator is fenced, a consumer may report one more closed connection.
 
-**Not explained.** `rebalance-stands-beside-a-survivor`, which is to hold, failed in three of eight runs before release 0.5.0, on a busy machine. So did one of six runs of 0.4.0. The hang-up thus does not always free the client.
+**A stall that was none.** `rebalance-stands-beside-a-survivor` failed in three of eight runs before release 0.5.0, and in four of 16 with the client's debug log. In all four the survivor hung up, and the member left the dead coordinator.
+The three that were read further got their partition within 18 s of the fault, and found offset 1 committed. Kcat commits in spite of its setting if the case takes long to pick a consumer, so the only record had been read. The case now writes another once kcat is dead.
+The logs also showed that the client's threads race to ask for metadata and for the coordinator. Only the first order was known for a client that can be freed. Now both are.

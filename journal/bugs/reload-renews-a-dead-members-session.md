@@ -1,14 +1,6 @@
 # reload-renews-a-dead-members-session
 
-**Status:** partly fixed. **Kind:** E.
-
-**Feature:** consuming. **Title:** A dead member can keep its partitions for a further session.
-
-**What is left:** If a coordinator loads its groups twice in one outage, a dead member keeps its partitions for a whole session after it. Nothing is lost.
-
-**Met:** in rare faults.
-
-**Test:** `second-load-renews-a-dead-members-session`.
+**Status:** fixed. **Kind:** E.
 
 **Found by:** the simulator's seed 1114, before `9fcc106c`. That commit gave the seeds up to 12 s more, which is undone.
 
@@ -24,9 +16,8 @@ Seed 1114 has had another story since, and passed before this fix too. That its 
 
 **The cost.** A live member whose heartbeats are over half a session apart has half a session, and not a whole one, to come back after such a load.
 
-**Why the rest stays.** An independent check paused both followers of a coordinator for 14 s. Four of six groups then waited 46 to 48 s, and the others 24 or 25. A pause of 6 s hit one to three.
-By reading: if only a confirmation has failed, the shard resumes amid the outage, and uses up the names. When it fails again it has answered nobody since, so it passes none on (`groups/src/hosted.rs`).
-
-**A fix to try:** Also pass on each member whose noted silence still matches its session.
+**A second load.** An independent check paused both followers of a coordinator for 14 s. Four of six groups then waited 46 to 48 s, and the others 24 or 25.
+If only a confirmation has failed, the shard resumes amid the outage, and uses up the names. When it failed again it had answered nobody since, so it passed none on. It now also passes on what already counts as passed (`Group::long_silent_by`).
+The tests are `second-load-renews-a-dead-members-session` and `and_no_more_if_it_loads_twice_in_one_outage`. The latter passed without the fix at first: with the usual session, the silence was written down between the two loads.
 
 **Not done.** Writing the silence down would cover moves too, but breaks the rule that a move renews every session. So a move in the last moment of a dead member's session can still take a seed past 90 s.

@@ -51,6 +51,7 @@ def rebalance_loses_its_coordinator(cluster, knows_survivor, seconds):
         second.close()
         second = None
     first.kill()
+    assert cluster.cli("produce t", "unread, whatever kcat has committed\n").returncode == 0
     second.subscribe(["t"])
     assert second.poll(5) is None, "the rebalance did not wait"
     cut_power(cluster, coordinator) if FAULT else cluster.end(coordinator)

@@ -65,7 +65,7 @@ impl Handler for FindCoordinatorRequest {
             }
             if kind == GROUP
                 && error_code == 0
-                && client.leaves_unlisted_coordinator()
+                && client.searches_only_on_disconnect()
                 && let Some(notes) = api.connections.notes(to.connection)
             {
                 notes.referred_to = Some(shoal_base::BrokerId(node_id.0));

@@ -38,7 +38,9 @@ pub(crate) fn handle_image(now: Moment, image: &Image, delta: &Delta, connection
 
 /// For [`Timer::Stranded`].
 pub(crate) fn close_if_silent(id: ConnectionId, connections: &mut Connections) {
-    if connections.requests_if_idle(id) == connections.notes(id).map(|it| it.stranded_after) {
+    if connections.profile(id).leaves_unlisted_coordinator()
+        && connections.requests_if_idle(id) == connections.notes(id).map(|it| it.stranded_after)
+    {
         connections.close(id, Reason::CoordinatorLost);
     }
 }

@@ -193,8 +193,9 @@ fn librdkafka_is_hung_up_on_if_it_stays_silent_after_its_coordinator_is_fenced()
             3,
             &ApiVersionsRequest::default().with_client_software_name("librdkafka".into()),
         );
-        cluster.call(client, metadata_version, &MetadataRequest::default());
+        // Its threads race to send these two.
         let found = cluster.call(client, 2, &FindCoordinatorRequest::default().with_key("dispatch".into()));
+        cluster.call(client, metadata_version, &MetadataRequest::default());
         set_state_of(&mut cluster, BrokerId(found.node_id.0), BrokerState::Fenced);
         cluster.wait(1000);
         if speaks {

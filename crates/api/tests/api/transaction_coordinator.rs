@@ -122,7 +122,7 @@ impl Cluster {
         told.here.into_iter().find(|it| it.shard == self.home().index)
     }
 
-    fn set(&mut self, name: &str, value: &str) {
+    pub fn set(&mut self, name: &str, value: &str) {
         self.commit([Record::SettingsChanged(Box::new(
             Settings::parse([(name.into(), value.into())].into()).unwrap(),
         ))]);

@@ -370,20 +370,25 @@ fn a_coordinator_that_loads_again_gives_a_long_silent_member_just_half_a_session
     }
 }
 
+/// With so long a session, nothing is written down between two loads.
 #[test]
 fn and_no_more_if_it_loads_twice_in_one_outage() {
     let mut cluster = cluster(4);
+    cluster.set("group.consumer.session.timeout.ms", "160000");
     let [mut a, mut b] = pair(&mut cluster);
     shares(&mut cluster, &mut [&mut a, &mut b]);
-    cluster.wait(SESSION_MS - 6000);
+    cluster.wait(100_000);
     assert_eq!(a.beat(&mut cluster), OK);
     cluster.silent = true;
-    let client = cluster.connect(0);
-    cluster.send(client, 1, &a.full.clone().with_member_epoch(a.epoch));
-    cluster.wait(5000);
-    assert!(cluster.frame(client).is_some());
-    load_again(&mut cluster, &a, 0);
-    cluster.wait(SESSION_MS / 2);
+    for _ in 0..28 {
+        let client = cluster.connect(0);
+        cluster.send(client, 1, &a.full.clone().with_member_epoch(a.epoch));
+        cluster.wait(500);
+    }
+    cluster.silent = false;
+    cluster.wait(70_000);
+    assert_eq!(shares(&mut cluster, &mut [&mut a]), [2]);
+    cluster.wait(15_000);
     assert_eq!(shares(&mut cluster, &mut [&mut a]), [4], "a dead member has got a second session");
 }
 
