@@ -17,4 +17,4 @@
 
 **The tests.** The case, and `a_producer_that_commits_as_often_as_its_time_out_is_in_time`.
 
-**The cost.** A dead producer holds committed readers up a tenth longer. Three unit tests that pinned the moment of the abort now pin the new one, as closely.
+**The cost.** A dead producer holds committed readers up a tenth longer. Three unit tests and a script that pinned the moment of the abort now pin the new one, as closely.

@@ -163,7 +163,8 @@ fn nor_does_it_let_the_time_out_begin_anew() {
             let (_producer, partition) = leap_amid_a_transaction(sim, leap).await;
             // Up to 10 s of running time are forgotten in a blackout.
             let slack = if matches!(leap[0], Step::Blackout(_)) { 12 } else { 2 };
-            let left = secs(30 - 4 * leap.len() as u64 + slack);
+            // Its time-out has a grace of 4 s.
+            let left = secs(34 - 4 * leap.len() as u64 + slack);
             sim.within(left, "readers get past the transaction", read_to(sim, &partition, 2)).await;
         });
     }
