@@ -23,7 +23,6 @@ def hung_disk_shields_every_slow_broker(cluster):
     cluster.harm_of(hung).set(sync_ms=1_000_000) if FAULT else cluster.end(hung)
     time.sleep(20)
     cluster.harm_of(slow).set(sync_ms=300)
-    since = now()
     if not until(45, lambda: time.sleep(0.5) or f"broker {slow} demoted" in cluster.events()):
         waits = writer.waits(now() - 10)
         return f"the slow broker is not demoted in 45 s, and its writes take {waits[len(waits) // 2]:.1f} s"
