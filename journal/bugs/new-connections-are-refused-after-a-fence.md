@@ -1,14 +1,6 @@
 # new-connections-are-refused-after-a-fence
 
-**Status:** open. **Kind:** E.
-
-**Feature:** consuming. **Title:** A reader that connects anew for each fetch can be refused for 15 s after any broker's death.
-
-**What is left:** For 15 s after a broker is fenced, leaders refuse each connection's first Fetch of version 11, if it has no handshake, session or leader epoch. A client that connects anew for each fetch reads nothing meanwhile. Keep the connection, or ask for the versions first.
-
-**Met:** in one fault.
-
-**Test:** `new-connections-are-refused-after-a-fence`.
+**Status:** fixed. **Kind:** E.
 
 **Found by:** an independent check of the work on 0.6.0.
 
@@ -17,4 +9,9 @@ But `lab/storm/pairs` does, so it now fails: with seed 92 in its second round, a
 
 **The cause.** `Rejoins::take` (`api/src/data/fetch/rejoins.rs`) counts a new connection as one that has paused since the round began. In 0.5.0 only a fetch with KafkaJS's default isolation or size was taken for KafkaJS's. `is_fetch_of_kafkajs` no longer asks for either.
 
-**A fix to try.** Refuse each client once in a round, by its address and client id, and not each connection.
+**The fix.** KafkaJS keeps a connection on which it was refused. So once such a connection has closed, new ones with its address and client id are spared for the rest of the round.
+To refuse each such name only once, as the finder suggested, would pass over the second consumer on a machine, since all are called `kafkajs` by default.
+
+**The tests.** `each_consumer_of_one_name_is_refused_once_unless_it_then_connects_anew`, which failed without the fix, and the case of this name.
+
+**The cost.** Such a reader is still refused once after each fence. No release had this bug.

@@ -8,7 +8,7 @@ from support.requests import put
 from support.rig import FAULT, ask, case
 
 
-@case(fails="is refused for")
+@case
 def new_connections_are_refused_after_a_fence(cluster):
     """P59. A broker without a replica dies. A reader with no handshake sends each Fetch of version 11 over a new connection.
     In the control it names the leader's epoch."""

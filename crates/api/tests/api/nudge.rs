@@ -182,6 +182,23 @@ fn kafkajs_is_refused_one_fetch_if_it_pauses_soon_after_a_fence() {
 }
 
 #[test]
+fn each_consumer_of_one_name_is_refused_once_unless_it_then_connects_anew() {
+    for (hangs_up, refusals) in [(false, 3), (true, 1)] {
+        let mut cluster = Cluster::new(2);
+        set_broker_state(&mut cluster, BrokerState::Fenced);
+        cluster.wait(1000);
+        let request = fetch(&[(0, 0)]).with_session_epoch(-1);
+        let is_refused = |_: &u8| {
+            let client = cluster.connect(0);
+            let error = cluster.call(client, 11, &request).responses[0].partitions[0].error_code;
+            hangs_up.then(|| cluster.hang_up(client));
+            error != 0
+        };
+        assert_eq!((0..3).filter(is_refused).count(), refusals);
+    }
+}
+
+#[test]
 fn librdkafka_is_hung_up_on_if_it_stays_silent_after_its_coordinator_is_fenced() {
     use shoal_kafka_codec::messages::{FindCoordinatorRequest, MetadataRequest};
     for (metadata_version, speaks, is_closed) in [(13, false, true), (13, true, false), (12, false, false)] {

@@ -95,7 +95,7 @@ impl Handler for FetchRequest {
             && !rejoins.are_over(now.at)
             && habits.rejoins_when_refused
             && !connection.is_tunnel()
-            && rejoins.take(now.at, connection)
+            && rejoins.take(now.at, connection, connections)
         {
             return self.turn_away(api, Call { now, replicas, to });
         }

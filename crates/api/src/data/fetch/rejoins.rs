@@ -12,6 +12,7 @@ use shoal_base::Moment;
 use shoal_partitions::ReplicaHandle;
 
 use crate::ConnectionId;
+use crate::connections::{ClientName, Connections};
 use crate::topics::TopicKey;
 
 /// Its first retry comes after 240 ms at least.
@@ -36,11 +37,12 @@ pub(super) struct Rejoins {
     began: Moment,
     /// When each connection was last answered, or `None` once it has been refused.
     answered: FxHashMap<ConnectionId, Option<Moment>>,
+    last_refused: FxHashMap<ClientName, ConnectionId>,
 }
 
 impl Rejoins {
     pub fn new(now: Moment) -> Self {
-        Self { began: now, answered: FxHashMap::default() }
+        Self { began: now, answered: FxHashMap::default(), last_refused: FxHashMap::default() }
     }
 
     pub fn are_over(&self, now: Moment) -> bool {
@@ -52,8 +54,14 @@ impl Rejoins {
         *answered = answered.and(Some(now));
     }
 
-    /// Whether the fetch that has just come is to be refused.
-    pub fn take(&mut self, now: Moment, connection: ConnectionId) -> bool {
-        self.answered.entry(connection).or_insert(Some(self.began)).take_if(|at| *at + PAUSE <= now).is_some()
+    /// Whether the fetch that has just come is to be refused. KafkaJS keeps its connection then. A client that connects anew
+    /// would be refused for the whole round.
+    pub fn take(&mut self, now: Moment, connection: ConnectionId, connections: &Connections) -> bool {
+        let Some(name) = connections.client_name(connection) else { return false };
+        let has_left = self.last_refused.get(&name).is_some_and(|&it| !connections.is_open(it));
+        let answered = self.answered.entry(connection).or_insert((!has_left).then_some(self.began));
+        let is_refused = answered.take_if(|at| *at + PAUSE <= now).is_some();
+        self.last_refused.extend(is_refused.then_some((name, connection)));
+        is_refused
     }
 }
