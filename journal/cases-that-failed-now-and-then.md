@@ -13,6 +13,6 @@ We had taken such failures for starvation, and were wrong. Repeated eight at a t
 | `objects-wait-for-a-claim-after-a-blackout` | 1 of 48 | It read the status the moment that a broker's metric rose, but that broker's report to the controller waits 100 ms first. | It allows both the 10 s that it allowed the metric. |
 | The same | 2 of 129 | It wrote without a producer id, and repeated a write that a returning leader had cut off. With the writes put off to meet that move, 9 runs of 48 had a record twice, and none lacked any. | It numbers its writes, and held in all 108 such runs. Other callers of `fill_tiered` without a writer may share this. |
 
-`a_broker_whose_wal_crawls_is_demoted` failed for [a bug of Shoal's](bugs/crawling-leader-once-answered-late.md).
+`a_broker_whose_wal_crawls_is_demoted` failed for [a bug of Shoal's](bugs/crawling-leader-once-answered-late.md), and `other-clients-wait` for [a regression](bugs/kafkajs-waits-for-its-idle-fetchers.md).
 
 Cases now time their own waits by the monotonic clock. They read the wall clock only to compare it with a timestamp, a token, a file's date or another process's.

@@ -74,7 +74,8 @@ def rebalance_stands_beside_a_survivor(cluster):
     return rebalance_loses_its_coordinator(cluster, True, 50)
 
 
-def kafkajs_waits(cluster: Cluster, members: int, topic: str, too_long_s: int) -> str | bool:
+def times_of_reads(cluster: Cluster, members: int, topic: str) -> tuple[list[float], int]:
+    """In seconds since the coordinator lost power, with that moment and the end. Also how often the consumers crashed."""
     floating(cluster, 3)
     coordinator = group_coordinator(cluster, "reader")
     place(cluster, "elsewhere", [broker for broker in cluster.running if broker != coordinator])
@@ -116,21 +117,34 @@ def kafkajs_waits(cluster: Cluster, members: int, topic: str, too_long_s: int) -
         *(int(words[2]) for words in lines("reader read") if int(words[2]) > since_ms),
         time.time() * 1000,
     ]
-    gap_s, crashes = max(b - a for a, b in zip(times, times[1:])) / 1000, len(lines("reader threw"))
+    return [(it - since_ms) / 1000 for it in times], len(lines("reader threw"))
+
+
+def kafkajs_waits(cluster: Cluster, members: int, topic: str, too_long_s: int) -> str | bool:
+    times, crashes = times_of_reads(cluster, members, topic)
+    gap_s = max(b - a for a, b in zip(times, times[1:]))
     return (gap_s > too_long_s or crashes) and f"it read nothing for {gap_s:.0f} s, and reported {crashes} crashes"
 
 
-@case(ci=True)
+@case(fails="it read nothing for 1[01] s, and reported 0 crashes", flaky=True)
 def other_clients_wait(cluster):
     """With floating addresses, the coordinator of a consumer of KafkaJS loses power."""
     return kafkajs_waits(cluster, 1, "t", TOO_LONG_S)
+
+
+@case(fails="it reads steadily again only after")
+def kafkajs_waits_for_its_idle_fetchers(cluster):
+    """The same. The fence comes after 2.4 s, and the consumer must read steadily 2 s later."""
+    times, _ = times_of_reads(cluster, 1, "t")
+    last_wait = max((b for a, b in zip(times, times[1:]) if b - a > 1), default=0)
+    return last_wait > 4.5 and f"it reads steadily again only after {last_wait:.1f} s"
 
 
 # As docs/guides/clients.md has it. KafkaJS twice waits 5 s for a fetcher that has nothing to fetch.
 KAFKAJS_REJOINS_S = 15
 
 
-@case
+@case(ci=True)
 def kafkajs_loses_only_its_coordinator(cluster: Cluster) -> str | bool:
     """The same, but its topic lies on the other brokers, so that no change of a leader makes it join again."""
     return kafkajs_waits(cluster, 1, "elsewhere", KAFKAJS_REJOINS_S)

@@ -186,8 +186,8 @@ fn each_consumer_of_one_name_is_refused_once_unless_it_then_connects_anew() {
     for (hangs_up, refusals) in [(false, 3), (true, 1)] {
         let mut cluster = Cluster::new(2);
         set_broker_state(&mut cluster, BrokerState::Fenced);
-        cluster.wait(1000);
-        let request = fetch(&[(0, 0)]).with_session_epoch(-1);
+        (0..2).for_each(|_| cluster.wait(1000));
+        let request = fetch(&[(0, 0)]).with_session_epoch(-1).with_max_wait_ms(0);
         let is_refused = |_: &u8| {
             let client = cluster.connect(0);
             let error = cluster.call(client, 11, &request).responses[0].partitions[0].error_code;
