@@ -20,7 +20,9 @@ pub use leader::{
     Acknowledgement, Answer, Delivery, Dispatcher, Fetch, Named, Part, Request, SessionStep, Verdict,
     check_topic_for_letters,
 };
-pub use message::{Bounds, Claimant, Message, Post, ToCoordinator, ToLeader, Viewpoint};
+pub use message::{
+    Bounds, Claim, Claimant, Company, Grip, Holdings, Message, Post, ToCoordinator, ToLeader, Viewpoint,
+};
 pub use progress::Progress;
 
 /// The cluster version from which there are share groups.

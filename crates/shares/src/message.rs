@@ -1,5 +1,6 @@
 //! What brokers tell each other about share groups. Any message may be lost, late or repeated.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
@@ -77,8 +78,41 @@ pub enum ToCoordinator {
     },
     /// Each is whole, and replaces those of lower versions.
     Save { tenure: u64, version: u64, progress: Progress },
-    /// The same, while these members hold records of the partition that need a claim, or are about to. Since cluster version 13.
-    SaveAndClaim { tenure: u64, version: u64, progress: Progress, claimants: Vec<Claimant> },
+    /// The same, while members hold records of the partition, or are about to. Since cluster version 13.
+    SaveAndClaim { tenure: u64, version: u64, progress: Progress, holdings: Holdings },
+}
+
+/// Who has what of one partition.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Holdings {
+    pub claims: BTreeSet<(Claim, Grip)>,
+    /// The first record that is to leave is a last delivery.
+    pub is_last_delivery_next: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Claim {
+    pub by: Claimant,
+    pub company: Company,
+}
+
+/// What else a member may hold beside a record. Each is stricter than the one before.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Company {
+    Any,
+    /// No record of another partition that is as close to being given up. A member that ends soon would leave most of them unseen.
+    FreshOnly,
+    /// It is a last delivery.
+    None,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Grip {
+    /// The records leave only if the claim is not denied.
+    Promised,
+    Locked,
+    /// The member may keep them for any time.
+    Renewed,
 }
 
 /// A checksum of a member's id and its user. If two share one, they only take turns.
@@ -112,11 +146,11 @@ pub enum ToLeader {
     },
     /// Unasked, while the progress has dead records. Since cluster version 13.
     LettersOwed,
-    /// It is saved, but these have their claims in other partitions, and must not be given such records here.
+    /// It is saved, but what is promised under these claims must not leave.
     SavedButDenied {
         tenure: u64,
         version: u64,
-        denied: Vec<Claimant>,
+        denied: Vec<Claim>,
     },
 }
 

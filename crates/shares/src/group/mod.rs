@@ -23,7 +23,7 @@ pub use self::members::{Beat, Described, Membership, Profile, Step};
 #[cfg(test)]
 pub(crate) use self::tenures::Saved;
 use self::tenures::Tenures;
-use crate::{Claimant, Progress, ToCoordinator, ToLeader};
+use crate::{Grip, Holdings, Progress, ToCoordinator, ToLeader};
 
 const REMIND_EVERY: Duration = Duration::from_secs(2);
 
@@ -111,6 +111,7 @@ impl Group {
     pub fn resume(&mut self, host: &mut Host) {
         self.tenures.drop_forgotten(host);
         self.members.resume(host);
+        self.claims = Claims::after_load(self.tenures.opened().collect(), host.now + host.config.lock);
         self.plan_reminders(host);
     }
 
@@ -142,6 +143,7 @@ impl Group {
     pub fn sweep(&mut self, host: &mut Host) {
         let image = host.image;
         self.tenures.delete_if(host, |id| image.topic(id.topic).is_none());
+        self.claims.forget_topics(host.now, |topic| image.topic(topic).is_none());
     }
 
     /// A leader that is not answered asks again.
@@ -156,13 +158,15 @@ impl Group {
                 // Or a member that lingers would bring back what an operator has deleted.
                 let is_wanted = self.members.subscribe_to(&host.image.topic(id.topic)?.name)
                     || self.tenures.owes_letters_in(id);
-                is_wanted.then(|| self.tenures.open(host, id, serial, epoch, start))?
+                let answer = is_wanted.then(|| self.tenures.open(host, id, serial, epoch, start))??;
+                self.claims.note_heard(host.now, id);
+                Some(answer)
             }
             ToCoordinator::Save { tenure, version, progress } => {
-                Some(self.save(host, id, (tenure, version), progress, Vec::new()))
+                Some(self.save(host, id, (tenure, version), progress, &Holdings::default()))
             }
-            ToCoordinator::SaveAndClaim { tenure, version, progress, claimants } => {
-                Some(self.save(host, id, (tenure, version), progress, claimants))
+            ToCoordinator::SaveAndClaim { tenure, version, progress, holdings } => {
+                Some(self.save(host, id, (tenure, version), progress, &holdings))
             }
         }
     }
@@ -173,19 +177,19 @@ impl Group {
         id: PartitionId,
         (tenure, version): (u64, u64),
         progress: Progress,
-        mut claimants: Vec<Claimant>,
+        holdings: &Holdings,
     ) -> ToLeader {
         let Some(latest) = self.tenures.save(host, id, tenure, version, progress) else {
             return ToLeader::Fenced { tenure };
         };
         self.plan_reminders(host);
-        if version == latest {
-            self.claims.replace(host.now, id, &claimants, host.now + host.config.lock);
-        }
-        claimants.retain(|&it| !self.claims.is_granted(id, it));
-        match claimants.is_empty() {
+        let denied = match version == latest {
+            true => self.claims.replace(host.now, id, holdings, host.now + host.config.lock),
+            false => holdings.claims.iter().filter(|it| it.1 == Grip::Promised).map(|it| it.0).collect(),
+        };
+        match denied.is_empty() {
             true => ToLeader::Saved { tenure, version },
-            false => ToLeader::SavedButDenied { tenure, version, denied: claimants },
+            false => ToLeader::SavedButDenied { tenure, version, denied },
         }
     }
 

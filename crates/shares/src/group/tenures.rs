@@ -66,6 +66,10 @@ impl Tenures {
         self.saved.iter().map(|(&id, saved)| (id, Cow::Borrowed(&saved.progress))).chain(unopened)
     }
 
+    pub fn opened(&self) -> impl Iterator<Item = PartitionId> {
+        self.saved.iter().filter(|(_, it)| it.tenure.is_some()).map(|(&id, _)| id)
+    }
+
     pub fn owing(&self) -> impl Iterator<Item = PartitionId> {
         self.owing.iter().copied()
     }

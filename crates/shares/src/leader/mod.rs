@@ -213,7 +213,7 @@ impl Dispatcher {
                 return;
             }
             tenure.awaited.pop_front();
-            let is_denied = awaited.claimant.is_some_and(|it| tenure.denied.contains(&it));
+            let is_denied = awaited.claim.is_some_and(|it| tenure.denied.contains(&it));
             self.conclude(now.at, replicas.image(), awaited, passage.err(), is_denied);
         }
     }

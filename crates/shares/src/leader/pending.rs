@@ -17,10 +17,11 @@ use super::{
     Acknowledgement, Answer, Delivery, Dispatcher, Fetch, Named, Part, Request, RequestId, SessionStep,
     Verdict,
 };
+use crate::Company;
 
 /// For the coordinator, which has a successor well within this. The request then fails, and the member keeps its other locks.
 const COORDINATOR_TIMEOUT: Duration = Duration::from_secs(5);
-/// Of a fetch whose session holds a last delivery.
+/// Of a fetch whose session holds a last delivery, or was denied records.
 const SHORTEST_WAIT: Duration = Duration::from_millis(2);
 
 pub struct Pending {
@@ -32,6 +33,8 @@ pub struct Pending {
     deadline: Moment,
     /// While it waits for records: how many, and from where, in the order in which those are tried.
     hunger: Option<(Fetch, Vec<(Named, PartitionId)>)>,
+    /// Its session was just denied one. It is offered other records once, and then only waits.
+    passes_last_deliveries: bool,
     parts: BTreeMap<Named, Part>,
     /// For each part with records, its queue's serial, and whether they may leave.
     promises: BTreeMap<Named, (u64, bool)>,
@@ -66,6 +69,8 @@ impl Dispatcher {
         self.serials += 1;
         let (id, own) = (self.serials, self.sessions.get(session).expect("it was just admitted"));
         let (group, earlier, last_served) = (own.group.clone(), own.unanswered.clone(), own.last_served);
+        let (denied, first) = (own.denied.take_if(|_| request.fetch.is_some()), own.awaits_last_delivery);
+        let denied_since = denied.and(own.denied_since);
         let mut named = Vec::from_iter(request.fetch.iter().flat_map(|_| own.partitions.iter().copied()));
         let (parts, promises) = Default::default();
         let deadline = now.at + request.fetch.map_or(COORDINATOR_TIMEOUT, |it| it.max_wait);
@@ -77,6 +82,7 @@ impl Dispatcher {
             arrival,
             deadline,
             hunger: None,
+            passes_last_deliveries: false,
             parts,
             promises,
             awaited: 0,
@@ -96,13 +102,19 @@ impl Dispatcher {
         }
         if let Some(mut fetch) = request.fetch {
             // A client that fetches ahead would lose this answer too. Its verdict cannot be sent while its fetch waits here.
-            if let Some(since) = self.holds_last_delivery(session) {
-                mark!("shares: a session that holds a last delivery gets nothing else");
-                fetch.max_records = 0;
+            let held_since = self.holds_last_delivery(session);
+            if let Some(since) = held_since.or(denied_since) {
+                mark!("shares: a session that holds a last delivery gets nothing else", if held_since.is_some());
+                // The coordinator says whether it may have other records meanwhile.
+                pending.passes_last_deliveries = held_since.is_none() && denied == Some(Company::None);
+                if !pending.passes_last_deliveries {
+                    fetch.max_records = 0;
+                }
                 pending.deadline = pending.deadline.min(now.at + ((now.at - since) / 4).max(SHORTEST_WAIT));
             }
             earlier.into_iter().for_each(|it| self.stop_waiting(now.at, image, it));
-            let served = named.partition_point(|it| Some(*it) <= last_served);
+            let served =
+                named.partition_point(|it| first.map_or(Some(*it) <= last_served, |first| *it < first));
             named.rotate_left(served);
             let mut wanted = Vec::new();
             for named in named {
@@ -111,7 +123,7 @@ impl Dispatcher {
                     self.queue_for(now.at, replicas, request.account, &pending.group, it, is_newcomer)
                 }) {
                     Ok(Some(queue)) if fetch.max_records > 0 => {
-                        queue.hungry.insert(id);
+                        queue.hungry.extend((!pending.passes_last_deliveries).then_some(id));
                         wanted.extend(partition.map(|it| (named, it)));
                     }
                     Ok(_) => {}
@@ -124,7 +136,8 @@ impl Dispatcher {
             }
             pending.hunger = Some((fetch, wanted));
         }
-        let (is_over, is_hurried) = (pending.is_over(), pending.deadline <= now.at);
+        let (is_over, is_hurried) =
+            (pending.is_over(), pending.deadline <= now.at || pending.passes_last_deliveries);
         self.sessions.get(session).into_iter().for_each(|it| _ = it.unanswered.insert(id));
         self.by_connection.insert(connection, id);
         self.deadlines.insert((pending.deadline, id));
@@ -136,12 +149,9 @@ impl Dispatcher {
         }
     }
 
-    /// Since when, here or by the coordinator's word at another leader.
+    /// Since when.
     fn holds_last_delivery(&mut self, id: SessionId) -> Option<Moment> {
         let session = self.sessions.get(id)?;
-        if std::mem::take(&mut session.must_rest) {
-            return session.denied_since;
-        }
         let ((partition, offset), since) = session.last_delivery?;
         let tenure = self.queues.get_mut(&(partition, session.group.clone())).and_then(Queue::tenure);
         session.last_delivery.take_if(|_| tenure.is_none_or(|it| !it.window.is_held_by(offset, id)));
@@ -171,7 +181,7 @@ impl Dispatcher {
             request,
             named,
             arrival: None,
-            claimant: None,
+            claim: None,
         });
         pending.awaited += 1;
         (queue.supply, queue.used_at) = (Supply::Perhaps, now.at);
@@ -226,6 +236,7 @@ impl Dispatcher {
                 id: partition,
                 session: pending.session,
                 claimant,
+                passes_last_deliveries: pending.passes_last_deliveries,
                 reader: Reader::Client(pending.connection.0),
                 config: &config,
                 most_locks: config.most_locks.min(tenure.window.unsettled() + spare as u64),
@@ -234,16 +245,15 @@ impl Dispatcher {
                 budget: &mut budget,
                 inflater: Inflater { now: now.at, all: &mut self.inflation, own: pace },
                 delivery: Delivery::default(),
-                has_claimed: false,
+                company: Company::Any,
             };
-            let (supply, delivery, has_claimed) =
-                (taking.take(now, replicas), taking.delivery, taking.has_claimed);
+            let (supply, delivery, company) = (taking.take(now, replicas), taking.delivery, taking.company);
             if !delivery.locked.is_empty() {
                 // So that the barrier does not begin only after the save.
                 _ = replicas.pass_barrier(now, partition, pending.arrival, Claim::Presence);
-                let claimant = has_claimed.then_some(claimant);
+                let claim = Some(crate::Claim { by: claimant, company });
                 let (version, arrival) = (tenure.window.version(), Some(pending.arrival));
-                tenure.awaited.push_back(Awaited { version, request: id, named, arrival, claimant });
+                tenure.awaited.push_back(Awaited { version, request: id, named, arrival, claim });
                 pending.awaited += 1;
                 pending.promises.insert(named, (serial, false));
                 let part = pending.parts.entry(named).or_default();
@@ -256,7 +266,9 @@ impl Dispatcher {
                 pending.refuse(named, Some(partition), error);
                 has_failed = true;
             }
-            queue.supply = supply.unwrap_or(Supply::Stalled);
+            if !pending.passes_last_deliveries {
+                queue.supply = supply.unwrap_or(Supply::Stalled);
+            }
             self.stirred.insert(key);
         }
         let has_ended = has_failed || !pending.promises.is_empty();
@@ -321,7 +333,11 @@ impl Dispatcher {
         if let Some(session) = self.sessions.get(pending.session).filter(|_| awaited.arrival.is_some()) {
             mark!("shares: records wait for their member's claim in another partition", if is_denied);
             session.denied_since = session.denied_since.or(Some(now)).filter(|_| is_denied);
-            session.must_rest = is_denied;
+            session.denied = awaited.claim.map(|it| it.company).filter(|_| is_denied);
+            session.awaits_last_delivery = match session.denied {
+                Some(Company::None) => Some(awaited.named),
+                denied => denied.and(session.awaits_last_delivery),
+            };
         }
         let part = pending.parts.get_mut(&awaited.named).expect("it is a part that waits");
         match pending.promises.get_mut(&awaited.named).filter(|_| awaited.arrival.is_some()) {

@@ -17,7 +17,7 @@ use super::opening::{Opening, find_start, fit_to_log};
 use super::taking::Supply;
 use super::window::Window;
 use super::{Named, RequestId};
-use crate::{Claimant, Message, Post, ToCoordinator, ToLeader};
+use crate::{Claim, Holdings, Message, Post, ToCoordinator, ToLeader};
 
 /// It doubles with each question in a row that goes unanswered, three times at most.
 const ASK_AGAIN: Duration = Duration::from_millis(100);
@@ -73,7 +73,7 @@ pub struct Tenure {
     sent: u64,
     pub saved: u64,
     /// As the coordinator has said of that version.
-    pub denied: Vec<Claimant>,
+    pub denied: Vec<Claim>,
     under_way: u32,
     checked_at: Moment,
     /// By version.
@@ -90,8 +90,8 @@ pub struct Awaited {
     pub named: Named,
     /// Present if it is records, which must also pass the read barrier. Otherwise it is acknowledgements.
     pub arrival: Option<Arrival>,
-    /// Present if it is records that need a claim.
-    pub claimant: Option<Claimant>,
+    /// Likewise.
+    pub claim: Option<Claim>,
 }
 
 impl Queue {
@@ -248,9 +248,12 @@ impl Queue {
             Stage::Open(it) => {
                 (it.sent, it.under_way, it.checked_at) = (it.window.version(), it.under_way + 1, now.at);
                 let (tenure, version, progress) = (it.id, it.sent, it.window.progress(self.epoch));
-                match it.window.claimants() {
-                    claimants if !claimants.is_empty() && voice.replicas.image().version >= Version::V13 => {
-                        ToCoordinator::SaveAndClaim { tenure, version, progress, claimants }
+                match it.window.holdings(voice.config) {
+                    holdings
+                        if holdings != Holdings::default()
+                            && voice.replicas.image().version >= Version::V13 =>
+                    {
+                        ToCoordinator::SaveAndClaim { tenure, version, progress, holdings }
                     }
                     _ => ToCoordinator::Save { tenure, version, progress },
                 }

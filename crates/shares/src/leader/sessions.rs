@@ -9,7 +9,7 @@ use shoal_partitions::ConnectionId;
 
 use super::window::SessionId;
 use super::{Named, Request, RequestId, Room, SessionStep};
-use crate::Claimant;
+use crate::{Claimant, Company};
 
 const SESSION_BYTES: usize = 4096;
 /// With its part in a fetch that waits.
@@ -38,10 +38,12 @@ pub struct Session {
     pub locked_in: BTreeSet<PartitionId>,
     /// The latest that it was given, and when.
     pub last_delivery: Option<((PartitionId, Offset), Moment)>,
-    /// Since when it has been denied records, because its member's claim is in another partition.
+    /// Since when it has been denied records, for what its member holds or awaits.
     pub denied_since: Option<Moment>,
-    /// Its last fetch was denied, so its next only waits.
-    pub must_rest: bool,
+    /// What its last fetch was denied, if anything.
+    pub denied: Option<Company>,
+    /// Where it was denied a last delivery, if it has had no record since. Its fetches begin there.
+    pub awaits_last_delivery: Option<Named>,
     pub unanswered: BTreeSet<RequestId>,
 }
 
@@ -135,7 +137,8 @@ impl Sessions {
             locked_in: BTreeSet::new(),
             last_delivery: None,
             denied_since: None,
-            must_rest: false,
+            denied: None,
+            awaits_last_delivery: None,
             unanswered: BTreeSet::new(),
         };
         self.last += 1;

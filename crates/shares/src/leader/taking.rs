@@ -12,7 +12,7 @@ use shoal_records::Records;
 use super::inflation::Inflater;
 use super::window::{Offer, SessionId, Window, length};
 use super::{Delivery, Fetch, isolation};
-use crate::Claimant;
+use crate::{Claim, Claimant, Company};
 
 /// For one answer and partition. Aborted transactions can leave long stretches without a record.
 const MOST_READS: usize = 8;
@@ -65,6 +65,7 @@ pub struct Taking<'a> {
     pub id: PartitionId,
     pub session: SessionId,
     pub claimant: Claimant,
+    pub passes_last_deliveries: bool,
     pub reader: Reader,
     pub config: &'a GroupConfig,
     /// Of the records that may be unsettled.
@@ -75,14 +76,15 @@ pub struct Taking<'a> {
     pub budget: &'a mut Budget,
     pub inflater: Inflater<'a>,
     pub delivery: Delivery,
-    pub has_claimed: bool,
+    /// The strictest that any of its records needs.
+    pub company: Company,
 }
 
 impl Taking<'_> {
     pub fn take(&mut self, now: Now, replicas: &mut ReplicaHandle) -> Result<Supply, ErrorCode> {
         let (id, isolation, mut at) = (self.id, isolation(self.config), 0);
         for _ in 0..MOST_READS {
-            let Offer { offsets: offered, .. } = self.window.offer(at, self.config);
+            let Offer { offsets: offered, .. } = self.offer(at);
             at = offered.start;
             let Extent { offsets, serving, .. } =
                 replicas.examine(now, FetchPosition { id, offset: at, epoch: -1, may_follow: false })?;
@@ -130,6 +132,19 @@ impl Taking<'_> {
         Ok(Supply::Perhaps)
     }
 
+    fn offer(&self, mut from: Offset) -> Offer {
+        loop {
+            let offer = self.window.offer(from, self.config);
+            if !self.passes_last_deliveries
+                || offer.company != Company::None
+                || offer.offsets.end == Offset::MAX
+            {
+                return offer;
+            }
+            from = offer.offsets.end;
+        }
+    }
+
     fn room_for(&self, offered: &Range<Offset>) -> u64 {
         if offered.end == Offset::MAX {
             self.most_locks.saturating_sub(self.window.unsettled())
@@ -142,7 +157,7 @@ impl Taking<'_> {
     fn take_from(&mut self, batch: &Batch, stretches: &[Range<Offset>], at: &mut Offset) -> bool {
         let header = batch.header();
         loop {
-            let offer = self.window.offer(*at, self.config);
+            let offer = self.offer(*at);
             *at = offer.offsets.start;
             let next = stretches.get(stretches.partition_point(|it| it.end <= *at));
             let Range { start: first, end } =
@@ -162,15 +177,15 @@ impl Taking<'_> {
     fn promise(
         &mut self,
         batch: &Batch,
-        Offer { offsets, deliveries, most_together, needs_claim }: Offer,
+        Offer { offsets, deliveries, most_together, company }: Offer,
         until: Offset,
     ) -> bool {
         let (header, room, left) = (batch.header(), self.room_for(&offsets), self.budget.left);
         let is_included =
             self.delivery.batches.last().is_some_and(|it| it.header().end_offset() == header.end_offset());
         let (is_first, is_last) = (self.budget.taken == 0, most_together == 1);
-        let company = most_together.min(self.budget.most).saturating_sub(self.budget.taken);
-        let count = match length(&(offsets.start..offsets.end.min(until))).min(company) {
+        let room_beside = most_together.min(self.budget.most).saturating_sub(self.budget.taken);
+        let count = match length(&(offsets.start..offsets.end.min(until))).min(room_beside) {
             _ if left.max_records == 0 && (left.is_exact || !is_included) => 0,
             _ if !is_first && !is_included && batch.len() > left.max_bytes => 0,
             all if left.is_exact => all.min(left.max_records).min(room),
@@ -185,8 +200,8 @@ impl Taking<'_> {
             return false;
         }
         let promised = offsets.start..offsets.start + count as i64;
-        self.window.promise(promised.clone(), self.session, is_last, needs_claim.then_some(self.claimant));
-        self.has_claimed |= needs_claim;
+        self.window.promise(promised.clone(), self.session, Claim { by: self.claimant, company });
+        self.company = self.company.max(company);
         match self.delivery.locked.last_mut() {
             Some((last, number)) if (last.end, *number) == (promised.start, deliveries + 1) => {
                 last.end = promised.end

@@ -1,13 +1,13 @@
 //! The records of one partition that a group has begun and not settled, with their locks. It knows no log and no peer.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use shoal_base::{LeaderEpoch, Moment, Offset, earliest, mark};
 use shoal_metadata::GroupConfig;
 
 use crate::progress::{Death, Unsettled};
-use crate::{Claimant, Progress};
+use crate::{Claim, Company, Grip, Holdings, Progress};
 
 /// A member's session. No number is used twice in a run.
 pub type SessionId = u64;
@@ -48,10 +48,9 @@ struct Run {
     deliveries: u16,
     /// The last of them ended with its session or its lock, and not by the word of a member that went on.
     was_abandoned: bool,
-    /// It is one record, and is out as a last delivery. Only such a one is ever given up.
-    is_last: bool,
-    /// Present while it is out, if its offer needed a claim.
-    claimant: Option<Claimant>,
+    /// Present while it is out. Only one record that is out without company is ever given up.
+    claim: Option<Claim>,
+    is_renewed: bool,
 }
 
 /// Records that may be handed out.
@@ -62,8 +61,7 @@ pub struct Offer {
     pub deliveries: u16,
     /// Of the records in an answer that has any of these.
     pub most_together: u64,
-    /// A member that ends soon would leave most of them unseen, if each partition gave it so many. So only one may at a time.
-    pub needs_claim: bool,
+    pub company: Company,
 }
 
 /// One record that ends its reader costs all that came with it a delivery, and so does a member that stops. So records
@@ -125,8 +123,17 @@ impl Window {
         Progress { end: untouched.map_or(self.end, |it| it.offsets.start), unsettled, epoch: Some(epoch) }
     }
 
-    pub fn claimants(&self) -> Vec<Claimant> {
-        BTreeSet::from_iter(self.runs.values().filter_map(|run| run.claimant)).into_iter().collect()
+    pub fn holdings(&self, config: &GroupConfig) -> Holdings {
+        let grip = |run: &Run| match run.state {
+            State::Promised(_) => Grip::Promised,
+            _ if run.is_renewed => Grip::Renewed,
+            _ => Grip::Locked,
+        };
+        let next = self.runs.values().find(|run| matches!(run.state, State::Available | State::Promised(_)));
+        Holdings {
+            claims: self.runs.values().filter_map(|run| Some((run.claim?, grip(run)))).collect(),
+            is_last_delivery_next: next.is_some_and(|run| most_together(run.deliveries, config) == 1),
+        }
     }
 
     pub fn version(&self) -> u64 {
@@ -156,14 +163,18 @@ impl Window {
         match self.runs.range(from..).find(|(_, run)| run.state == State::Available) {
             Some((&start, &Run { end, deliveries, was_abandoned, .. })) => {
                 let most_together = most_together(deliveries, config);
-                let needs_claim = most_together == 1 || was_abandoned && most_together < u64::MAX;
-                Offer { offsets: start..end, deliveries, most_together, needs_claim }
+                let company = match most_together {
+                    1 => Company::None,
+                    most if most < u64::MAX && was_abandoned => Company::FreshOnly,
+                    _ => Company::Any,
+                };
+                Offer { offsets: start..end, deliveries, most_together, company }
             }
             None => Offer {
                 offsets: self.end..Offset::MAX,
                 deliveries: 0,
                 most_together: u64::MAX,
-                needs_claim: false,
+                company: Company::Any,
             },
         }
     }
@@ -186,23 +197,17 @@ impl Window {
     }
 
     /// For the first offsets of an offer.
-    pub fn promise(
-        &mut self,
-        offsets: Range<Offset>,
-        session: SessionId,
-        is_last: bool,
-        claimant: Option<Claimant>,
-    ) {
-        assert!(!is_last || length(&offsets) == 1, "a last delivery goes alone");
-        let state = State::Promised(session);
+    pub fn promise(&mut self, offsets: Range<Offset>, session: SessionId, claim: Claim) {
+        assert!(claim.company != Company::None || length(&offsets) == 1, "a last delivery goes alone");
+        let (state, claim) = (State::Promised(session), Some(claim));
         if offsets.start < self.end {
             return self.change(offsets, |run| {
                 assert_eq!(run.state, State::Available, "a record has one holder");
-                Some(Run { state, is_last, claimant, ..run })
+                Some(Run { state, claim, ..run })
             });
         }
         assert_eq!(offsets.start, self.end, "no record is skipped");
-        let run = Run { state, is_last, claimant, ..Run::new(offsets.end) };
+        let run = Run { state, claim, ..Run::new(offsets.end) };
         match self.runs.values_mut().next_back().filter(|last| **last == Run { end: self.end, ..run }) {
             Some(last) => *last = run,
             None => _ = self.runs.insert(offsets.start, run),
@@ -215,13 +220,11 @@ impl Window {
     pub fn keep_promise(&mut self, offsets: Range<Offset>, session: SessionId, until: Option<Moment>) {
         let (state, version) =
             (until.map_or(State::Available, |it| State::Locked(session, it)), self.version);
-        let mut ends_claim = false;
-        self.change(offsets, |mut run| {
+        self.change(offsets, |run| {
             assert_eq!(run.state, State::Promised(session), "a promise is kept once");
-            ends_claim |= run.claimant.take_if(|_| until.is_none()).is_some();
-            Some(Run { state, ..run })
+            Some(Run { state, claim: until.and(run.claim), ..run })
         });
-        (self.alarm, self.version) = (earliest([self.alarm, until]), version + u64::from(ends_claim));
+        (self.alarm, self.version) = (earliest([self.alarm, until]), version + u64::from(until.is_none()));
     }
 
     /// Does nothing, and returns false, unless the session has a lock on every record. The offsets must not overlap.
@@ -251,7 +254,9 @@ impl Window {
                 Verdict::Gap | Verdict::Accept => None,
                 Verdict::Release => Some(run.after_delivery(closes, config, version)),
                 Verdict::Reject => Some(run.dead(Death::Rejected, version)),
-                Verdict::Renew => Some(Run { state: State::Locked(session, now + config.lock), ..run }),
+                Verdict::Renew => {
+                    Some(Run { state: State::Locked(session, now + config.lock), is_renewed: true, ..run })
+                }
             });
             if *verdict == Verdict::Renew {
                 self.alarm = earliest([self.alarm, Some(now + config.lock)]);
@@ -352,14 +357,15 @@ impl Run {
             state: State::Available,
             deliveries: 0,
             was_abandoned: false,
-            is_last: false,
-            claimant: None,
+            claim: None,
+            is_renewed: false,
         }
     }
 
     fn after_delivery(self, was_abandoned: bool, config: &GroupConfig, version: u64) -> Self {
         // The limit may have changed since the delivery began.
-        if self.is_last && self.deliveries + 1 >= config.most_deliveries {
+        let is_last = self.claim.is_some_and(|it| it.company == Company::None);
+        if is_last && self.deliveries + 1 >= config.most_deliveries {
             mark!("shares: a record is given up after too many deliveries");
             return self.dead(Death::TooManyDeliveries, version);
         }
@@ -422,11 +428,11 @@ mod tests {
                         }
                     }
                 } else if step < 7 {
-                    let Offer { offsets, deliveries, most_together, .. } = window.offer(0, config);
+                    let Offer { offsets, deliveries, most_together, company } = window.offer(0, config);
                     let first = plain.iter().position(|it| !it.is_settled && it.lock.is_none()).unwrap();
                     prop_assert_eq!(offsets.start, first as i64);
                     let taken = offsets.start..offsets.end.min(offsets.start + (count as u64).min(most_together) as i64);
-                    window.promise(taken.clone(), session, most_together == 1, None);
+                    window.promise(taken.clone(), session, Claim { by: crate::Claimant(0), company });
                     window.keep_promise(taken.clone(), session, Some(now + config.lock));
                     for it in &mut plain[first..taken.end as usize] {
                         prop_assert_eq!(*it, Plain { deliveries, ..Plain::default() });

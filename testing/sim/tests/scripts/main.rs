@@ -25,6 +25,7 @@ mod full_disks;
 mod gathering;
 mod going_on;
 mod histories;
+mod last_deliveries;
 mod last_writes;
 mod late_requests;
 mod lent_sessions;

@@ -334,27 +334,13 @@ fn a_member_holds_one_last_delivery_whichever_leaders_it_reads_from() {
         receive(sim, &mut at_b, &[(0, 1)]).await;
         at_a.judge(|offset| Some(if offset == 0 { Verdict::Release } else { Verdict::Accept }));
         at_b.judge(|_| Some(Verdict::Release));
+        at_b.acknowledge(false).await.unwrap();
         receive(sim, &mut at_a, &[(0, 2)]).await;
         for _ in 0..20 {
             assert_eq!(at_b.fetch().await, Ok(Vec::new()));
         }
         assert!(accept_all(&mut at_a).await);
         sim.within(secs(1), "the other follows", receive(sim, &mut at_b, &[(0, 2)])).await;
-    });
-}
-
-/// `journal/bugs/last-delivery-follows-another-bad-job.md`
-#[test]
-#[should_panic(expected = "a last delivery joins records that its member still holds")]
-fn last_delivery_follows_another_bad_job() {
-    apart(async |sim| {
-        let Queue { group, .. } = queue(sim, &[A, B, C]).await;
-        sim.configure_group(&group.name, &[("share.delivery.count.limit", "2".into())]).await;
-        let mut session = sim.share_session(&group, "m", A);
-        receive(sim, &mut session, &deliveries(0..10, 1)).await;
-        session.judge(|offset| (offset == 0).then_some(Verdict::Release));
-        let fetched = session.fetch().await.unwrap();
-        assert!(fetched.is_empty(), "a last delivery joins records that its member still holds");
     });
 }
 
