@@ -1,19 +1,17 @@
 # last-delivery-follows-another-bad-job
 
-**Status:** open, no time. **Kind:** A.
-
-**Feature:** consuming. **Title:** A last delivery can fail for another record that its member holds.
-
-**What is left:** A share group's member that fetches ahead, or reads from several leaders, may hold other records beside a last delivery. If one of those ends the member, that record is given up, after it has already failed four times. Kafka does the same. Give the group a topic for dead letters.
-
-**Met:** in rare faults.
-
-**Test:** `last_delivery_follows_another_bad_job`.
+**Status:** fixed. **Kind:** A.
 
 **Found by:** reading, while [bad-job-takes-its-neighbours-along](bad-job-takes-its-neighbours-along.md) was fixed.
 
-**How it showed.** In the script a member holds nine records, and is given a last delivery. No stock client was seen to lose a record so. It takes a second bad record with fewer deliveries than the good one, or a member that stops at that moment.
+**How it showed.** In the script a member holds nine records, and is given a last delivery. If one of the nine ends the member, that record is given up. No stock client was seen to lose one so. Kafka does the same.
 
-**The cause.** A last delivery has a response to itself, its session gets nothing more, and its member no other last delivery. But what the member already holds, or gets from other leaders, is not looked at.
+**The cause.** A last delivery had a response to itself, and its session got nothing more. But what the member already held, or got from other leaders, was not looked at.
 
-**A fix to try.** Have the coordinator tell all leaders to give the member nothing, and hand the record out once it holds nothing. One long job would then stop all of that member's work.
+**The fix.** From cluster version 13 each save tells the coordinator who holds what. It grants a last delivery only to a member that holds nothing, and then grants that member nothing else. See [the decision](../last-deliveries.md#nothing-beside-it).
+
+**The tests.** `last_delivery_follows_another_bad_job`, and the other scripts of `testing/sim/tests/scripts/last_deliveries.rs`.
+
+**The cost.** A busy member gets no new records until it or another holds nothing, for one lock's duration at most. A queue with bad jobs took up to 40% longer to drain. After a coordinator's move, last deliveries wait until every leader has spoken, which takes 10 s if one is idle.
+
+**What no broker can know.** A member may end during a lone last delivery for a reason of its own, such as a record whose lock it has lost. It sends what a member sends that the last delivery has ended. To tell them apart is to have no limit on deliveries.
