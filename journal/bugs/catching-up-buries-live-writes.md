@@ -15,4 +15,4 @@ The windows stop yielding while followers get under 1.25 times what they miss. `
 
 **What failed.** At first a small round counted 1 KiB for each batch as a large one does, so tiny batches came 64 at a time. And a round that a full disk never confirmed kept its follower from opening a session. Only what is not urgent now obeys the small window. And a batch that was larger than its round counted only as the round.
 
-**The cost.** A transfer on a long line takes about six more round trips to reach its speed. While producers offer more than a link carries, [a follower can stay out](follower-stays-out-while-links-are-full.md).
+**The cost.** A transfer on a long line takes about six more round trips to reach its speed. While producers offer more than a link carries, [a follower could stay out](follower-stays-out-while-links-are-full.md).

@@ -1,33 +1,30 @@
 # catching-up-crawls-on-far-links
 
-**Status:** open, no time. **Kind:** E.
+**Status:** fixed. **Kind:** E.
 
-**Feature:** failover. **Title:** A replica catches up at a few MB a second over far links.
+**Found by:** an independent check of the changes for speed. It was never released.
 
-**What is left:** Over idle links with round trips of 100 ms or more, a replica can catch up at 3 to 6 MB a second, and not at the promised 16. Nothing is lost, but its partitions lack a copy for longer. Keep a cluster's brokers near each other.
+**How it showed.** One of three brokers returned with an empty disk, over idle links whose round trips wandered between 100 and 300 ms. It had copied 80 to 175 MB after 30 s, where 0.5.0 had 250 MB after 14 s. It breaks P115.
 
-**Met:** in one fault.
+**The causes.** A window shrank for any answer that was 75 ms later than its quickest.
 
-**Test:** `catching-up-crawls-on-far-links`.
+- A range that is smaller than a batch is empty, and those set the quickest answer. TCP took three round trips for each batch of 900 KB, so every one was late, and one was in flight at a time. Only a trace showed this.
+- Jitter made answers late too. And a burst of late answers cut the window to what was left in flight, which was next to nothing.
 
-**Found by:** an independent check of the changes for speed.
+**The fix** (`replication/src/catch_up/window.rs`). A large piece is compared with the quickest of its like. A line whose quickest answer takes over 75 ms may add as much again, up to 150 ms. A late answer leaves what the best recent rate delivers in half of that allowance, as in BBR.
+A transfer has one connection for each range in flight, and not four, since TCP starts slowly on one that has idled.
 
-**How it shows.** One of three brokers returns with an empty disk, and has 300 MB to copy. The links carry only a light writer, and their round trips wander between 100 and 300 ms.
-It has 80 to 175 MB after 30 s, where 0.5.0 has 250 MB after 14 s. It breaks P115, by which each broker sends at least 16 MB a second unless that fills its link.
+**What failed.** The entry had blamed jitter and slow start, by reading. Mending only those left the case at 119 and 99 MB.
 
-Single runs of a similar script, on crowded cores, gave these times until Healthy, for 250 MB:
+Seconds for 250 MB, in single runs of a debug build on crowded cores. The first two columns are the finder's, until Healthy.
 
-| Round trips | 0.5.0 | Now |
-|---|---|---|
-| 80 ms | 12 s | 23 s |
-| 20 to 200 ms | 15 s | 67 s |
-| 250 ms | 27 s | over 70 s, with or without a writer |
+| Round trips | 0.5.0 | Before | Now |
+|---|--:|--:|--:|
+| 100 to 300 ms | 14 | over 30 | 17, and 16 with batches of 100 KB |
+| 80 ms | 12 | 23 | 6 |
+| 20 to 200 ms | 15 | 67 | 8 |
+| 250 ms | 27 | over 70 | 25 |
 
-It is so with BBR and Reno, and with packets of 1,500 bytes. With batches of 100 KB in place of 1 MB it showed in only about a third of the runs. Writers waited less meanwhile than with 0.5.0.
+**The tests.** The case of this name, `an_empty_range_does_not_make_large_batches_look_late` and `and_one_whose_round_trips_wander`.
 
-**The cause** was read from the code, and not traced. It is older than the changes for speed, and probably a cost of [catching-up-buries-live-writes](catching-up-buries-live-writes.md).
-The least window fell from 1 MiB for each connection to 256 KiB in all, so `LEAST_RATE` is no longer a lower bound. `Window::confirm` shrinks it for any answer that is 75 ms later than the quickest.
-On a far link that takes no queue: jitter is enough, and so is one more round trip of TCP's slow start, on a connection that the growing window has just added.
-`Background::usual_wait` allows for more only where there are writers, and `loses_ground` only where they are heavy.
-
-**A fix to try.** Let the allowance grow with the quickest answer, and do not judge a connection's first ranges.
+**The cost.** On a far or slow link that it fills, catching up may add 150 ms to a write, where it added 75.

@@ -1,23 +1,23 @@
 # follower-stays-out-while-links-are-full
 
-**Status:** open, no time. **Kind:** E.
+**Status:** fixed. **Kind:** E.
 
-**Feature:** producing. **Title:** A follower that is behind can stay out of sync while links are full.
+**Found by:** a script that was written for [catching up](catching-up-buries-live-writes.md). It was never released.
 
-**What is left:** While producers offer more than a leader's link can carry, a follower that has fallen behind can stay a few seconds behind. It joins once the overload ends. Set quotas.
+**How it showed.** A follower returned after 3 s, while 40 producers filled its leader's uplink. It was not in the ISR after 60 s.
 
-**Met:** in overload.
+**The causes** were four, each behind the last.
 
-**Test:** `and_beside_more_than_the_link_can_carry`.
+1. TCP gave its link the same share as the other follower's, which is just what it missed meanwhile.
+2. At the log's end its link kept a queue of 1.5 s, since only the ISR's accounts held writes back.
+3. It had 250 ms to join, although the other follower took 400. That one's answers had never been quicker, so they did not count as queued.
+4. A leader proposed nothing unless some follower had answered within 100 ms.
 
-**Found by:** a script that was written for [catching up](catching-up-buries-live-writes.md).
+**The fix** (`replication/src/link/arrears.rs`). While another link is full and the follower gains nothing, each byte that it misses counts twice against admission, until as much has been sent. That ends if it gets no more for it, and is then not tried for 8 s.
+At the log's end, writes wait for its account for up to 4 s. It may take as long as the others take, and a proposal that only adds it needs nobody to be quicker than that.
 
-**How it shows.** A follower returns after 3 s, while 40 producers fill its leader's uplink. Transfers bring it to the end of the log again and again, and it is not in the ISR after 60 s.
+**The tests.** `and_beside_more_than_the_link_can_carry`, in which it is back 16 to 26 s after its start with eleven sets of dice, and `writes_make_room_only_where_that_helps`. It has not run on real processes.
 
-**The cause.** The last stretch goes in rounds, on one connection, which TCP gives no more than the other follower's. Only followers in the ISR hold writes back, so it cannot gain.
+**What failed.** Rounds that ignore the link's limit, and a window that allows for the usual wait, were not enough. Giving up after one poor period failed three of six sets of dice: the end of a transfer makes one.
 
-With 0.5.0's admission and windows the script passes, so it is a cost of those fixes. We kept them, since that overload then had thousands of writes refused.
-
-**What failed.** Rounds that ignore the link's limit while followers lose ground, and a time for joining that allows for the others' queue. Both were kept, and neither is enough. Nor is [a window that allows for how long writes usually wait](../returning-rack.md).
-
-**A fix to try.** Let a follower that is nearly there hold writes back for a few seconds, as one in the ISR does.
+**The cost.** In such an overload, heavy writers get about a third less until the follower is back. If its own link is the limit, they get up to half less for 4 s in every 14.

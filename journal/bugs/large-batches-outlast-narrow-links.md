@@ -12,6 +12,6 @@
 
 **Found by:** the measurements of [admission by delivery](../admission-by-delivery.md), which has the figures.
 
-**The cause.** A batch is never split on a link, so every answer and every light write waits behind a whole one, in each direction. A write has two rounds. The leader also sees no progress until a whole batch is confirmed.
+**The cause.** A batch is never split on a link, so every answer and every light write waits behind a whole one, in each direction. A write has two rounds.
 
 **A fix to try.** Send batches in pieces, between which small messages pass, and bound the backlog of all links together.

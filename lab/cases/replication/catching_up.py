@@ -144,7 +144,7 @@ def batch_outlasts_link(cluster):
         return "after 60 s the follower has still not got the batch, and is out of sync"
 
 
-@case(fails="MB were copied in 30 s", flaky=True, in_memory=True)
+@case(in_memory=True)
 def catching_up_crawls_on_far_links(cluster):
     """An emptied broker copies 300 MB beside a light writer. The links are idle, and their round trips wander between
     100 and 300 ms. In the control they take 10 ms."""

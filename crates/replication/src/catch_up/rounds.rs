@@ -39,8 +39,8 @@ impl CatchUp {
     }
 
     fn least_hurry_of_link(&self, cx: &mut Context, to: BrokerId) -> Hurry {
-        let (round_bytes, loses_ground) = (self.round_bytes(cx, to), cx.broker.pace.background.loses_ground);
-        let has_enough = cx.broker.links.peer(to).is_some_and(|it| it.has_enough(round_bytes, loses_ground));
+        let (round_bytes, background) = (self.round_bytes(cx, to), cx.broker.pace.background);
+        let has_enough = cx.broker.links.peer(to).is_some_and(|it| it.has_enough(round_bytes, background));
         if has_enough { Hurry::Urgent } else { Hurry::Throttled }
     }
 

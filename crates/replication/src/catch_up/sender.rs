@@ -13,7 +13,7 @@ use shoal_storage::LoadedRange;
 
 use super::bulk::Connections;
 use super::pace::Hurry;
-use super::window::{RANGE_BYTES, Window};
+use super::window::{Piece, RANGE_BYTES, Window};
 use crate::context::Context;
 use crate::message::{Message, RangeHead, Session, Transfer, TransferAnswer};
 use crate::notice::{LinkId, Output};
@@ -47,6 +47,7 @@ pub struct Sender {
     pub connections: Connections,
     round_trip: Option<Duration>,
     window: Window,
+    largest_range: usize,
     logs: BTreeMap<PartitionId, Outgoing>,
     /// The logs that have more to load. It is the first one's turn.
     turns: VecDeque<PartitionId>,
@@ -65,8 +66,8 @@ struct Outgoing {
     adopted: Offset,
     /// The bytes of the segment that has yet to be ended, and when it began.
     segment: Option<(usize, Moment)>,
-    /// The end and the size of each range in flight, and when it left.
-    unwritten: VecDeque<(Offset, usize, Moment)>,
+    /// The ranges in flight, by their ends.
+    unwritten: VecDeque<(Offset, Piece)>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -118,6 +119,7 @@ impl Sender {
             connections: Connections::new(to.address),
             round_trip,
             window,
+            largest_range: 0,
             logs,
             turns,
             slots,
@@ -152,8 +154,11 @@ impl Sender {
                     self.turns.push_back(id);
                 }
                 let most = self.connections.open.len() * RANGES_OF_A_CONNECTION * RANGE_BYTES.get();
-                while let Some((_, bytes, at)) = log.unwritten.pop_front_if(|(end, ..)| *end <= until) {
-                    self.window.confirm(bytes, cx.now.at - at, most, cx.broker.pace.background);
+                let of_broker = cx.broker.pace.background;
+                let background =
+                    cx.broker.links.peer(self.to.id).map_or(of_broker, |it| it.background(of_broker));
+                while let Some((_, piece)) = log.unwritten.pop_front_if(|(end, ..)| *end <= until) {
+                    self.window.confirm(cx.now.at, piece, most, background);
                 }
             }
             TransferAnswer::Adopted { until, end } if end <= until && until <= log.asked => {
@@ -289,7 +294,8 @@ impl Sender {
         if let Some(round_trip) = self.round_trip.filter(|_| !self.slots.is_empty()) {
             let for_the_line = round_trip.div_duration_f64(ROUND_TRIP_OF_A_CONNECTION) as usize;
             let for_the_work = if self.turns.is_empty() { self.slots.len() } else { usize::MAX };
-            let for_the_window = 1 + self.window.size(0) / (RANGE_BYTES.get() / LEAST_PART);
+            // One for each range in flight. TCP starts slowly again on a connection that has had none for a round trip.
+            let for_the_window = 1 + self.window.size(0) / self.largest_range.max(least_window(1));
             let wanted = for_the_line
                 .clamp(CONNECTIONS.start, CONNECTIONS.end - 1)
                 .div_ceil(feeders)
@@ -347,14 +353,13 @@ impl Sender {
             self.slots.remove(at);
         }
 
-        self.window.in_flight += batches.len();
-        log.unwritten.push_back((until, batches.len(), cx.now.at));
+        self.largest_range = self.largest_range.max(batches.len().min(RANGE_BYTES.get()));
+        log.unwritten.push_back((until, self.window.send(cx.now.at, batches.len())));
         cx.broker.pace.charge(log.hurry, batches.len());
-        cx.broker
-            .links
-            .answer_times(self.to.id)
-            .into_iter()
-            .for_each(|times| times.excuse_a_round(cx.now.at));
+        if let Some(peer) = cx.broker.links.peer(self.to.id) {
+            peer.dues.ground.fed += if log.hurry == Hurry::Paced { batches.len() as u64 } else { 0 };
+            peer.answer_times().into_iter().for_each(|times| times.excuse_a_round(cx.now.at));
+        }
         let head = RangeHead {
             runs: (cx.me.incarnation, self.to.incarnation),
             partition: id,
@@ -397,7 +402,7 @@ impl Sender {
 
     fn forget(&mut self, id: PartitionId) -> Option<Outgoing> {
         let mut log = self.logs.remove(&id)?;
-        self.window.in_flight -= log.unwritten.drain(..).map(|(_, bytes, _)| bytes).sum::<usize>();
+        self.window.in_flight -= log.unwritten.drain(..).map(|(_, piece)| piece.size).sum::<usize>();
         self.slots.retain(|slot| slot.id != id);
         if log.stage == Stage::Loading {
             self.turns.retain(|&it| it != id);

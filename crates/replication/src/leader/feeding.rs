@@ -104,6 +104,7 @@ impl Leader {
             (*sent, *told) = (batch.header().end_offset(), high_watermark);
         }
         let bytes = batches.iter().map(|batch| batch.len()).sum();
+        peer.dues.ground.fed += if hurry == Hurry::Paced { bytes as u64 } else { 0 };
         let paid = follower.unsent.min(bytes as u64);
         (follower.unsent, peer.dues.unsent) = (follower.unsent - paid, peer.dues.unsent.saturating_sub(paid));
         tell_transactions(cx, to, *session, from..*sent);
@@ -186,7 +187,7 @@ impl Progress {
         matches!(self.feed, Feed::Streaming { session: open, .. } if open == session).then_some(session)
     }
 
-    fn hurry(&self) -> Hurry {
+    pub(super) fn hurry(&self) -> Hurry {
         match (self.counts(), self.arriving) {
             (true, _) => Hurry::Urgent,
             (false, false) => Hurry::Paced,

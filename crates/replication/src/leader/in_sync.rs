@@ -145,7 +145,12 @@ impl Leader {
         // A proposal can only vouch for a member or drop it, so one that is nearly fit is worth a moment.
         let undecided = judged().any(|(f, fitness, _)| fitness == Fitness::Nearly && f.is_in_sync());
         let heard = judged().filter(|(follower, ..)| follower.durability.records.synced.is_some());
-        let prompt = heard.filter(|&(_, fitness, lag)| fitness == Fitness::Fit && lag < PROMPT).count();
+        let fit_within =
+            |time| heard.clone().filter(|&(_, it, lag)| it == Fitness::Fit && lag < time).count();
+        let prompt = fit_within(PROMPT);
+        // On a full link nobody is prompt, which is no reason to keep a follower out.
+        let only_admits = judged().all(|(f, fitness, _)| fitness == Fitness::Fit || !f.is_in_sync());
+        let in_step = if only_admits { fit_within(PROMPT + self.queue_of_the_in_sync(cx)) } else { prompt };
         // If too few would remain to take writes, dropping the slow gains nothing and costs a copy. But one
         // that is full will not catch up, and may keep acknowledged records from being read.
         let keeps_the_slow = 1 + prompt < self.followers.min_isr;
@@ -159,7 +164,7 @@ impl Leader {
         };
         let drops =
             judged().any(|(f, fitness, _)| fitness == Fitness::Unfit && f.is_in_sync() && !is_spared(f));
-        if !(admits || drops) || undecided || 1 + prompt < self.followers.safe_isr {
+        if !(admits || drops) || undecided || 1 + in_step < self.followers.safe_isr {
             return;
         }
         mark!("replication: a leader vouches below the topic's minimum", if admits && keeps_the_slow);
@@ -232,7 +237,8 @@ impl Leader {
 
     /// How long busy followers in the ISR take. Another that takes as long keeps no write waiting for longer.
     fn queue_of_the_in_sync(&self, cx: &mut Context) -> Duration {
-        let queue_of = |follower: &Progress| Some(cx.broker.links.peer(follower.broker)?.dues.balance.queue);
+        let queue_of =
+            |follower: &Progress| Some(cx.broker.links.peer(follower.broker)?.dues.balance.busy_answer);
         let longest = self.followers.iter().filter(|it| it.is_in_sync()).filter_map(queue_of).max();
         longest.unwrap_or_default().min(MOST_FOLLOWER_LAG / 2)
     }
@@ -324,8 +330,8 @@ fn lag(cx: &mut Context, follower: &Progress) -> Duration {
 /// Whether it confirms batches behind a long queue, as other peers do too. To drop it would only add its catching up to the load.
 fn shares_an_overload(cx: &mut Context, follower: &Progress) -> bool {
     let now = cx.now.at;
-    let delivers = |peer: &mut Peer| peer.dues.confirmed_at.is_some_and(|at| now - at < MOST_FOLLOWER_LAG);
-    let is_busy = |peer: &&mut Peer| peer.dues.balance.queue >= SLOW;
+    let delivers = |peer: &mut Peer| peer.dues.delivers(now, MOST_FOLLOWER_LAG);
+    let is_busy = |peer: &&mut Peer| peer.dues.balance.queue >= SLOW || peer.dues.balance.is_flowing;
     cx.broker.links.peer(follower.broker).filter(is_busy).is_some_and(delivers)
         && 2 * cx.broker.links.peers().filter(is_busy).count() > cx.broker.links.peers().count().clamp(2, 6)
 }

@@ -35,7 +35,7 @@ use std::time::Duration;
 use shoal_base::{
     BrokerId, LeaderEpoch, Moment, NewBatch, Offset, PartitionId, Retention, mark, prefetch_value,
 };
-use shoal_metadata::{Partition, Reach, TopicConfig};
+use shoal_metadata::{Partition, Reach, Task, TopicConfig};
 use shoal_storage::{Cutoffs, History, Log, SequenceCheck};
 
 use self::delegation::Delegation;
@@ -47,6 +47,7 @@ use self::settled_start::SettledStart;
 use self::tombstones::Tombstones;
 use self::usage::UsageCounter;
 use self::writes::Writes;
+use crate::catch_up::pace::Hurry;
 use crate::context::{AfterSync, Context};
 use crate::link::confirmations::Point;
 use crate::notice::{Notice, Refusal, Writer, Written};
@@ -213,14 +214,17 @@ impl Leader {
         self.review_pairing(cx);
         for follower in self.followers.iter_mut() {
             follower.durability.records.owe(end, now);
-            let is_awaited = follower.counts();
+            let (is_awaited, is_paced) = (follower.counts(), follower.hurry() == Hurry::Paced);
+            let may_join = !follower.is_in_sync() && cx.may(follower.broker, Task::StayInSync);
             let Some(peer) = cx.broker.links.peer(follower.broker) else { continue };
             if let Feed::Streaming { session, sent, told } = &mut follower.feed {
                 if *sent != log_end {
                     cx.broker.pace.note_missed(batch.len());
+                    peer.dues.ground.missed += if is_paced { batch.len() as u64 } else { 0 };
                 } else if peer.has_room() && (is_awaited || !peer.dues.balance.is_overdrawn(2)) {
                     peer.push_batch(now, *session, high_watermark, &batch);
                     (*sent, *told) = (end, high_watermark);
+                    peer.dues.ground.is_trailing |= may_join;
                     continue;
                 } else {
                     mark!("replication: a link's window is full");

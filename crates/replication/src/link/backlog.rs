@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use shoal_base::{Moment, PartitionId};
 
 use crate::catch_up::pace::Hurry;
-use crate::catch_up::window::{Background, Window};
+use crate::catch_up::window::{Background, Piece, Window};
 
 /// As rounds count their batches. In bytes, the link's own window bounds them.
 const LARGEST_WINDOW: usize = 64 << 20;
@@ -28,8 +28,7 @@ pub struct Backlog {
 pub(super) struct Round {
     /// The link's total of bytes sent after it.
     end: u64,
-    size: usize,
-    pub sent_at: Moment,
+    pub piece: Piece,
 }
 
 impl Backlog {
@@ -38,13 +37,12 @@ impl Backlog {
     }
 
     pub fn note_round(&mut self, now: Moment, end: u64, size: usize) {
-        self.window.in_flight += size;
-        self.rounds.push_back(Round { end, size, sent_at: now });
+        self.rounds.push_back(Round { end, piece: self.window.send(now, size) });
     }
 
     pub fn note_credit(&mut self, now: Moment, credited: u64, background: Background) {
         while let Some(round) = self.rounds.pop_front_if(|round| round.end <= credited) {
-            self.window.confirm(round.size, now - round.sent_at, LARGEST_WINDOW, background);
+            self.window.confirm(now, round.piece, LARGEST_WINDOW, background);
         }
         if self.rounds.is_empty() && self.loading.is_empty() && self.is_empty() {
             self.window = Window::default();

@@ -16,6 +16,7 @@ use std::time::Duration;
 use shoal_base::{BrokerId, Decider, Moment, Threshold, threshold};
 use smallvec::SmallVec;
 
+use super::arrears::{Arrears, Ground};
 use crate::timeouts::WRITE_TIMEOUT;
 
 /// A follower may be owed this much, however little it has confirmed.
@@ -37,6 +38,11 @@ const LONGEST_HORIZON: Duration = Duration::from_millis(1250);
 const HORIZON_OF_A_DISK: Duration = Duration::from_millis(1500);
 /// Late answers come in bursts, which the limit must not repeat. So it then goes by the rate over this time.
 const STEADY_OVER: Duration = Duration::from_secs(2);
+/// A backlog that shrinks by this much shows that its link works, for so long.
+const A_STEP: u64 = 64 << 10;
+const STEP_LASTS: Duration = Duration::from_secs(2);
+/// But a write must be refused within 5 s of the last confirmation.
+const FLOWS_WITHOUT_CONFIRMING: Duration = Duration::from_millis(4600);
 /// Confirmations that come this close together are remembered as one.
 const GRAIN: Duration = Duration::from_millis(10);
 
@@ -48,13 +54,18 @@ pub struct Balance {
     pub limit: u64,
     /// It is owed all that it may be, and has long confirmed nothing. To hold writes back would only delay their refusal.
     pub is_jammed: bool,
+    /// TCP is working off its link's backlog. A large batch can take seconds, and nothing is confirmed meanwhile.
+    pub is_flowing: bool,
     /// How long its answers take, if it confirms much and behind a queue. Otherwise zero.
     pub queue: Duration,
+    /// The same, even if its answers have never been quicker.
+    pub busy_answer: Duration,
 }
 
 impl Default for Balance {
     fn default() -> Self {
-        Self { owed: 0, limit: LEAST_LIMIT.get(), is_jammed: false, queue: Duration::ZERO }
+        let (queue, busy_answer) = Default::default();
+        Self { owed: 0, limit: LEAST_LIMIT.get(), is_jammed: false, is_flowing: false, queue, busy_answer }
     }
 }
 
@@ -65,7 +76,16 @@ impl Balance {
 
     /// Whether it is owed more beyond its limit than so many large writes can explain.
     pub fn is_overdrawn(self, writes: u64) -> bool {
-        self.owed >= self.limit + writes * (self.limit / BACKLOGS_OF_A_LIMIT).max(5 * LEAST_LIMIT.get())
+        self.owed >= self.overdrawn_at(writes)
+    }
+
+    fn overdrawn_at(self, writes: u64) -> u64 {
+        self.limit + writes * (self.limit / BACKLOGS_OF_A_LIMIT).max(5 * LEAST_LIMIT.get())
+    }
+
+    /// Light writes do not wait for those.
+    fn with_arrears(self, bytes: u64) -> Self {
+        Self { owed: self.owed.saturating_add(bytes).min(self.overdrawn_at(1)).max(self.owed), ..self }
     }
 }
 
@@ -78,6 +98,9 @@ pub struct Dues {
     confirmed: Option<u64>,
     /// What the peer has sent us since, as a leader.
     pub received: u64,
+    pub ground: Ground,
+    /// Writes wait so that it catches up, as of the last exchange.
+    pub is_given_room: bool,
     /// What was owed at the last exchange.
     shown: u64,
     /// Of the whole broker, as of the last exchange.
@@ -90,11 +113,19 @@ impl Dues {
         *self.confirmed.get_or_insert(0) += bytes;
     }
 
+    /// Whether the follower has confirmed something within this time, or is about to.
+    pub fn delivers(&self, now: Moment, within: Duration) -> bool {
+        self.balance.is_flowing || self.confirmed_at.is_some_and(|at| now - at <= within)
+    }
+
     pub(super) fn has_news(&self, in_flight: u64) -> bool {
         self.confirmed.is_some()
+            || self.is_given_room
+            || self.ground != Ground::default()
             || self.received + self.shown + self.unsent + in_flight > 0
             || self.balance.is_full()
-            || !self.balance.queue.is_zero()
+            || self.balance.is_flowing
+            || !self.balance.busy_answer.is_zero()
     }
 }
 
@@ -139,6 +170,9 @@ pub(super) struct Account {
     steady: Confirmed,
     /// What the last look found, and all that has been owed since.
     backlog: u64,
+    /// The largest that a look has found since the last step, and when that was.
+    peak_backlog: u64,
+    stepped_at: Option<Moment>,
     /// The peer's kernel has all that is owed, so only its threads or its disk can be late.
     has_arrived: bool,
     is_worth_a_look: bool,
@@ -152,8 +186,12 @@ pub(super) struct Account {
     /// What an answer takes without a queue of ours before it.
     latency: Duration,
     last_without_queue: Duration,
+    last_answer: Duration,
     /// What the peer has confirmed, and what it has sent us. Both are halved at each [look](Deliveries::is_main_sender).
     traded: (u64, u64),
+    /// When it was last full, with much still to send.
+    crowded_at: Option<Moment>,
+    arrears: Arrears,
 }
 
 impl Account {
@@ -164,6 +202,8 @@ impl Account {
         self.owed[decider.index()] = dues.shown;
         self.traded.0 += confirmed.unwrap_or(0);
         self.traded.1 += std::mem::take(&mut dues.received);
+        self.arrears.note(now, std::mem::take(&mut dues.ground));
+        dues.is_given_room = self.arrears.is_given_room();
         if before == 0 || confirmed.is_some() {
             self.silent_since = self.silent_since.max(now);
         }
@@ -186,6 +226,7 @@ impl Account {
         self.sample.iter_mut().for_each(|sample| sample.left = sample.left.saturating_sub(bytes));
         if let Some(Sample { since, had_no_queue, .. }) = self.sample.take_if(|sample| sample.left == 0) {
             let took = now - since;
+            self.last_answer = took;
             self.late = (took > self.latency.min(QUEUE / 2) * 2 + LATE).then_some((now, took)).or(self.late);
             self.latency = match had_no_queue {
                 // It takes two late answers to raise it, so that a stall does not.
@@ -229,12 +270,14 @@ impl Account {
             if self.has_arrived && self.late.is_none() { earned.max(FIRST_BURST.get()) } else { earned };
         self.is_worth_a_look = self.backlog >= most_backlog / 2 || self.owed() >= limit && !self.has_arrived;
         let owed = self.owed().max(limit - most_backlog + self.backlog);
-        let is_jammed = owed >= limit && now - self.silent_since > WRITE_TIMEOUT;
-        let queue = self
-            .late
-            .filter(|_| self.steady.bytes + self.owed() > 2 * LEAST_LIMIT.get())
-            .map(|(_, took)| took);
-        Balance { owed, limit, is_jammed, queue: queue.unwrap_or_default() }
+        self.crowded_at = (owed >= limit && !self.has_arrived).then_some(now).or(self.crowded_at);
+        let is_flowing = self.stepped_at.is_some_and(|at| now - at < STEP_LASTS)
+            && now - self.silent_since < FLOWS_WITHOUT_CONFIRMING;
+        let is_jammed = owed >= limit && !is_flowing && now - self.silent_since > WRITE_TIMEOUT;
+        let is_busy = self.steady.bytes + self.owed() > 2 * LEAST_LIMIT.get();
+        let queue = self.late.filter(|_| is_busy).map_or(Duration::ZERO, |(_, took)| took);
+        let busy_answer = if is_busy { queue.max(self.last_answer) } else { Duration::ZERO };
+        Balance { owed, limit, is_jammed, is_flowing, queue, busy_answer }
     }
 }
 
@@ -273,15 +316,32 @@ impl Deliveries {
     /// `None` if the peer's kernel has acknowledged all that was written to the link.
     pub fn note_backlog(&self, peer: BrokerId, bytes: Option<usize>) {
         if let Some(account) = self.lock().get_mut(&peer) {
-            (account.backlog, account.has_arrived) =
-                (account.owed().min(bytes.unwrap_or(0) as u64), bytes.is_none());
+            let found = bytes.unwrap_or(0) as u64;
+            (account.backlog, account.has_arrived) = (account.owed().min(found), bytes.is_none());
+            account.peak_backlog = account.peak_backlog.max(found);
+            if account.peak_backlog >= found + A_STEP {
+                (account.peak_backlog, account.stepped_at) = (found, Some(account.looked_at));
+            }
+            account.stepped_at.take_if(|_| bytes.is_none());
         }
     }
 
     /// In the order of their ids. Any other broker is owed nothing.
     pub fn balances(&self, now: Moment, all: &mut Vec<(BrokerId, Balance)>) {
         all.clear();
-        all.extend(self.lock().iter_mut().map(|(&id, account)| (id, account.balance(now))));
+        let mut accounts = self.lock();
+        all.extend(accounts.iter_mut().map(|(&id, account)| (id, account.balance(now))));
+        // A follower that is behind fills its own account in any case.
+        let keeping_up =
+            accounts.values().filter(|it| !it.arrears.is_behind(now) && !it.arrears.is_trailing(now));
+        let crowded_at = keeping_up.filter_map(|it| it.crowded_at).max();
+        let arrears = accounts.values_mut().zip(&*all).map(|(Account { arrears, .. }, (_, balance))| {
+            let is_awaited = arrears.is_joining(now, crowded_at) && balance.is_full();
+            arrears.bytes(now, crowded_at).max(if is_awaited { u64::MAX } else { 0 })
+        });
+        if let Some(bytes @ 1..) = arrears.max() {
+            all.iter_mut().for_each(|(_, balance)| *balance = balance.with_arrears(bytes));
+        }
     }
 }
 

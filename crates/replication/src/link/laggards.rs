@@ -7,6 +7,7 @@ use shoal_base::{Moment, PartitionId};
 use super::backlog::Backlog;
 use super::peer::{Link, Peer};
 use crate::catch_up::pace::Hurry;
+use crate::catch_up::window::Background;
 
 /// For so long, the replicas of a broker that has returned wait for each other before they join the ISR.
 const RETURN_TAKES: Duration = Duration::from_secs(10);
@@ -60,9 +61,14 @@ impl Peer {
         })
     }
 
+    /// Room that writes make for it is to be used, although it then gains ground.
+    pub fn background(&self, of_broker: Background) -> Background {
+        Background { loses_ground: of_broker.loses_ground || self.dues.is_given_room, ..of_broker }
+    }
+
     /// Whether the link has enough on its way that only what is urgent should follow. One round is always allowed.
-    pub fn has_enough(&self, round_bytes: usize, loses_ground: bool) -> bool {
-        let is_full = self.dues.balance.is_full() && !loses_ground;
+    pub fn has_enough(&self, round_bytes: usize, background: Background) -> bool {
+        let is_full = self.dues.balance.is_full() && !self.background(background).loses_ground;
         let backlog = self.link.as_ref().map(|link| &link.backlog).filter(|it| !it.rounds.is_empty());
         backlog.is_some_and(|backlog| is_full || !backlog.window.has_room(round_bytes))
     }

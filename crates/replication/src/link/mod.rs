@@ -1,6 +1,7 @@
 //! One decider's account of the links: one to each broker that shares a partition with this one.
 
 mod answer_times;
+pub mod arrears;
 pub mod backlog;
 pub mod channels;
 pub mod confirmations;

@@ -185,7 +185,7 @@ impl Peer {
     /// Whether it confirms batches, but only this long after they were sent.
     pub fn delivers_late(&self, now: Moment, by: Duration) -> bool {
         let oldest = self.link.as_ref().and_then(|link| link.answer_times.oldest_send());
-        oldest.is_some_and(|at| now - at > by) && self.dues.confirmed_at.is_some_and(|at| now - at <= by)
+        oldest.is_some_and(|at| now - at > by) && self.dues.delivers(now, by)
     }
 
     /// Nothing is confirmed until it is [asked to](Self::ask_to_confirm).
@@ -256,6 +256,7 @@ impl Peer {
     }
 
     pub fn credit(&mut self, now: Moment, bytes: usize, background: Background) {
+        let background = self.background(background);
         if let Some(link) = &mut self.link {
             let bytes = (bytes as u64).min(link.sent - link.credited);
             link.credited += bytes;
@@ -344,7 +345,7 @@ impl Peer {
 
     pub(super) fn disconnected(&mut self, now: Moment) {
         self.overhear();
-        let oldest_round = self.link.take().and_then(|link| Some(link.backlog.rounds.front()?.sent_at));
+        let oldest_round = self.link.take().and_then(|link| Some(link.backlog.rounds.front()?.piece.sent_at));
         if oldest_round.is_some_and(|sent_at| now - sent_at > UNREACHABLE / 2) {
             let last = self.rest.filter(|&(until, _)| now < until + RELAPSE_WITHIN);
             let step = last.map_or(0, |(_, step)| (step + 1).min(RESTS.len() - 1));

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use shoal_base::BrokerId;
+use shoal_base::{BrokerId, marks};
 use shoal_metadata::ReplicaState;
 use shoal_sim::{BadLink, Cut, Drive, JobKind, Setup, Sim, ms, script, secs};
 use shoal_storage::Limits;
@@ -30,6 +30,22 @@ fn leaders_that_follow_each_other_fill_narrow_links_and_refuse_nothing() {
             sim.endure_overload(&placements, 20 * MB, write_bytes, 15 * MB / 2).await;
         });
     }
+}
+
+#[test]
+fn so_do_they_on_far_links() {
+    apart_on(usual(8), async |sim| {
+        let far = BadLink {
+            delay: ms(200),
+            bytes_per_second: Some(5 * MB as u32),
+            queue: Some(ms(200)),
+            loss: 0.0,
+        };
+        [A, B, C].into_iter().for_each(|broker| sim.set_uplink(broker, far));
+        sim.sleep(secs(6)).await;
+        let placements = [[A, B, C], [B, C, A], [C, A, B]].map(Vec::from);
+        sim.endure_overload(&placements, 20 * MB, MB, 15 * MB / 2).await;
+    });
 }
 
 /// See `journal/bugs/large-batches-outlast-narrow-links.md`.
@@ -172,6 +188,8 @@ fn catches_up_beside(count: usize, pause: Duration) {
         sim.start(C);
         sim.expect(secs(30), "it is back", || replica_state(sim, &partition, C) == ReplicaState::Trusted)
             .await;
+        let made_room = marks::times_reached("replication: writes make room for a follower that is behind");
+        assert!(made_room > 0 || !pause.is_zero());
         writers.stop(sim);
     });
 }
@@ -181,9 +199,7 @@ fn and_ends_beside_live_writes_that_need_most_of_the_link() {
     catches_up_beside(8, ms(800));
 }
 
-/// See `journal/bugs/follower-stays-out-while-links-are-full.md`.
 #[test]
-#[should_panic(expected = "it is back")]
 fn and_beside_more_than_the_link_can_carry() {
     catches_up_beside(40, ms(0));
 }
