@@ -8,7 +8,7 @@ pub const LONGEST_ID: usize = 512;
 /// By which a transaction may outlast its time-out.
 pub const LONGEST_GRACE: Duration = Duration::from_secs(10);
 /// In one transaction.
-pub const MOST_PARTITIONS: usize = 20_000;
+pub const MOST_PARTITIONS: usize = 50_000;
 /// Transactions of one id whose markers are not all confirmed. Its next does not begin until there are fewer.
 pub const MOST_ENDINGS: Threshold<usize> = threshold!("transactions: unconfirmed ends of one id", 64, 2);
 /// While there are no more usual partitions than this, they keep those that the last transaction did not use.

@@ -9,7 +9,7 @@ use shoal_base::{Moment, PartitionId, TopicId, mark};
 use super::deal::deal;
 use super::{Host, Key, Refusal};
 
-const MOST_MEMBERS: usize = 1000;
+const MOST_MEMBERS: usize = 5000;
 /// Pairs of a member and a topic. A member that comes or goes has the pairs of its topics dealt anew.
 const MOST_SUBSCRIPTIONS: usize = 50_000;
 const LONGEST_ID: usize = 512;

@@ -216,7 +216,7 @@ fn new_records_at_the_offsets_of_lost_ones_are_not_skipped() {
 }
 
 #[test]
-fn a_group_takes_a_thousand_members_and_a_partition_lends_no_more_locks_than_its_limit() {
+fn a_group_takes_5000_members_and_a_partition_lends_no_more_locks_than_its_limit() {
     apart(async |sim| {
         let Queue { group, mut producer, .. } = queue(sim, &[A, B, C]).await;
         let configs = [
@@ -225,8 +225,8 @@ fn a_group_takes_a_thousand_members_and_a_partition_lends_no_more_locks_than_its
         ];
         sim.configure_group(&group.name, &configs).await;
         sim.share_heartbeat(&group, "m", 0).await.unwrap();
-        for number in 1..=1000 {
-            assert_eq!(sim.share_heartbeat(&group, &format!("m{number}"), 0).await.is_some(), number < 1000);
+        for number in 1..=5000 {
+            assert_eq!(sim.share_heartbeat(&group, &format!("m{number}"), 0).await.is_some(), number < 5000);
         }
         producer.enqueue(200).await;
         producer.flush().await;
