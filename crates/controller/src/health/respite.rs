@@ -24,6 +24,8 @@ pub struct Respite {
 impl Respite {
     /// The stall may still be going on, and may have been told of before.
     pub fn hear(&mut self, began: Moment, lasted: Duration, is_own: bool) {
+        // What has hung for longer gets its broker demoted or fenced, and leaves the others no backlog.
+        let lasted = if is_own { lasted } else { lasted.min(LONG_WAIT) };
         let until = began + lasted + TIMES_THE_STALL * lasted.min(LONG_WAIT);
         let is_earned = self.last.is_none_or(|(last_began, ends)| {
             let is_same = began < last_began + SLOW;
@@ -36,5 +38,20 @@ impl Respite {
 
     pub fn lasts(&self, now: Moment) -> bool {
         self.last.is_some_and(|(_, ends)| now < ends)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_job_that_hangs_for_good_earns_the_other_brokers_18_s() {
+        let mut respite = Respite::default();
+        let shielded = (1..100).map(Duration::from_secs).filter(|&lasted| {
+            respite.hear(Moment::START, lasted, false);
+            respite.lasts(Moment::START + lasted)
+        });
+        assert_eq!(shielded.last(), Some(Duration::from_secs(17)));
     }
 }

@@ -4,7 +4,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use shoal_base::{BrokerId, Incarnation, Moment, RoundTrip, Versions, earliest};
+use shoal_base::{BrokerId, Incarnation, Moment, Versions, earliest};
 use shoal_metadata::{BrokerState, Claim, Copied, Image, Listeners, LogDisk, Registration, Request};
 
 use super::addresses::OwnAddress;
@@ -14,6 +14,7 @@ const ASK_AGAIN: Duration = Duration::from_millis(200);
 const LONGEST_PAUSE: Duration = Duration::from_millis(800);
 /// How long a run at another address may keep our id before we give up. It may be stopping, as when a pod is made anew.
 const ID_IN_USE: Duration = Duration::from_secs(8);
+/// A broker exits within 5 s on any network. Its closed ports then get it fenced at once.
 const HAND_OVER_LIMIT: Duration = Duration::from_secs(4);
 /// After the handover, for clients to be told the new leaders and for the quorum to pass its lead on.
 const LINGER: Duration = Duration::from_millis(300);
@@ -133,9 +134,8 @@ impl Lifecycle {
         self.twin = Some(Twin { address, first_heard, last_heard: now });
     }
 
-    pub fn terminate(&mut self, now: Moment, round_trip: RoundTrip) {
-        let limit = HAND_OVER_LIMIT + round_trip.with_connecting();
-        self.exit_at.get_or_insert(if self.registered { now + limit } else { now });
+    pub fn terminate(&mut self, now: Moment) {
+        self.exit_at.get_or_insert(if self.registered { now + HAND_OVER_LIMIT } else { now });
     }
 
     pub fn poll(&mut self, now: Moment, world: &Circumstances) -> Option<Step> {

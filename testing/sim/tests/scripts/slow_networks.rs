@@ -95,6 +95,19 @@ fn partition_ends(sim: &Sim, partition: &TopicPartition) -> impl Iterator<Item =
     sim.brokers().into_iter().filter_map(move |it| Some(sim.log_of(it, partition)?.committed))
 }
 
+#[test]
+fn a_broker_that_is_told_to_stop_exits_within_5_s() {
+    on_slow_networks(async |sim, partitions| {
+        let leader = sim.leader_of(&partitions[0]).unwrap();
+        sim.cut(&[leader], &sim.all_but(&[leader]));
+        sim.terminate(leader);
+        sim.expect(secs(5), "it exits", || !sim.is_up(leader)).await;
+        sim.repair(&[leader], &sim.all_but(&[leader]));
+        expect_writes(sim, partitions, FAILOVER).await;
+        sim.start(leader);
+    });
+}
+
 async fn lose_and_return(sim: &Sim, partitions: &[TopicPartition], lost: &[BrokerId]) {
     lost.iter().for_each(|&broker| sim.cut_power(broker));
     expect_writes(sim, partitions, FAILOVER).await;
