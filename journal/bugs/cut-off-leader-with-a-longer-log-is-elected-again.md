@@ -2,9 +2,9 @@
 
 **Status:** open, no time. **Kind:** C.
 
-**Feature:** failover. **Title:** After a blackout, a cut-off replica can be elected again and again.
+**Feature:** failover. **Title:** After a blackout, a cut-off replica with the longest log stops its partition.
 
-**What is left:** After a blackout, a broker that has the longest log of a partition and reaches neither follower is elected again and again. The partition takes no write until the cut ends.
+**What is left:** After a blackout, a broker that has the longest log of a partition and reaches neither follower is elected again every 10 s. The partition takes no write until the cut ends.
 
 **Met:** in rare faults.
 
@@ -12,8 +12,12 @@
 
 **Found by:** a script of [unvouched-leader-stays](unvouched-leader-stays.md), when it was moved from cluster version 10.
 
-**How it shows.** The leader has one uncommitted record more than its followers. It gives way and is elected again about four times a second, with two events each time. A partition that was never written does the same. Nothing is lost.
+**How it shows.** The leader has one uncommitted record more than its followers. It gave way and was elected again about four times a second, with two events each time. A partition that was never written does the same. Nothing is lost.
 
-**The cause.** The election demands a log that covers every member's, since both followers are suspects. Nothing keeps a leader that cannot be done without from giving way.
+**The cause.** The election demands a log that covers every member's, since both followers are suspects.
 
-**A fix to try.** Let it stay once it has won such an election, and say in the status that it reaches no follower. To elect a follower would lose an acknowledged record if both have old disks.
+**What was mended.** A leader that has made way and won again now stays for 10 s. `but_it_is_not_elected_again_and_again` shows that.
+
+**Why writes still wait.** The same reports come from another history, in which that record was acknowledged, and all three disks have since gone back: the followers' to before the record, and the leader's to before its high watermark. To elect a follower would then lose it.
+
+**A fix to try.** Pass the leader's last records to a follower through a third broker.

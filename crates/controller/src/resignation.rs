@@ -166,8 +166,10 @@ impl Resignations {
             let Some(before) = draft.image().partition(id).cloned() else { continue };
             let is_eligible = |broker| broker != leader && draft.fitness(broker).may(Task::StoreWrites);
             let has_successor = leadership::successor(draft, id, &before, is_eligible).is_some();
-            let is_replaceable =
-                has_successor || word == Word::Followers && health::can_elect_another(draft, &before);
+            // One that has made way and was elected again has records that the others may need.
+            let is_worth_an_election =
+                health::can_elect_another(draft, &before) && !self.has_given_up(now, id, leader);
+            let is_replaceable = has_successor || word == Word::Followers && is_worth_an_election;
             if before.leader != Some(leader) || before.epoch != epoch || !is_replaceable {
                 continue;
             }

@@ -250,18 +250,39 @@ fn a_cut_off_leader_makes_way_after_a_blackout_though_its_log_is_longer() {
     });
 }
 
+#[test]
+fn but_it_is_not_elected_again_and_again() {
+    apart(async |sim| {
+        let (partition, mut producer) = written(sim, "t", &[A, B, C]).await;
+        sim.cut(&[A], &[B, C]);
+        producer.enqueue(1).await;
+        producer.work_for(ms(50)).await;
+        cut_a_off_in_a_blackout(sim, &partition).await;
+        let version = || sim.state_of(&partition).unwrap().version;
+        let before = version();
+        sim.sleep(secs(30)).await;
+        assert!(version() - before <= 6, "the partition changed {} times", version() - before);
+        sim.repair(&[A], &[B, C]);
+        sim.within(FAILOVER, "writes resume", producer.write()).await;
+    });
+}
+
 async fn write_after_a_blackout_that_cuts_a_off(
     sim: &Sim,
     partition: &TopicPartition,
     mut producer: Producer,
 ) {
+    cut_a_off_in_a_blackout(sim, partition).await;
+    sim.within(FAILOVER, "writes resume", producer.write()).await;
+}
+
+async fn cut_a_off_in_a_blackout(sim: &Sim, partition: &TopicPartition) {
     blackout(sim);
     sim.cut(&[A], &[B, C]);
     sim.brokers().into_iter().for_each(|broker| sim.start(broker));
     let is_alone =
         || replica_state(sim, partition, B) == ReplicaState::Suspect && sim.leader_of(partition) == Some(A);
     sim.expect(FAILOVER, "A is elected, and has vouched for nobody", is_alone).await;
-    sim.within(FAILOVER, "writes resume", producer.write()).await;
 }
 
 /// One of them has an old disk, and the only other copy is the leader's.
