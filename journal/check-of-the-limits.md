@@ -31,9 +31,9 @@ On the wires, a checker read back the light writers' records, and found none los
 
 | Test | Verdict, by reading |
 |---|---|
-| `check_answers` in the simulator | **Weaker than the new N7.** Progress of any log that the broker leads excuses every write there, up to its time-out. A stuck partition beside a busy one is no longer held to 5 s. Any change of the sum counts, even a truncation or a leader that moves. |
+| `check_answers` in the simulator | **Weaker than the new N7.** Progress of any log that the broker leads excuses every write there, up to its time-out. A stuck partition beside a busy one is no longer held to 5 s. Any change of the sum counts, even a truncation or a leader that moves. **Since restored:** only a write's own partition, and the links to the followers that lack it, excuse it, and only by a rise. |
 | The simulator's producer | **Weaker than needed.** Once a seed allows evictions or skips time, any batch in its turn may get the gap's answer any number of times. One refusal for each connection, of a producer that can have been forgotten, would do. |
-| The two in `write_stalls.rs` | The demands are the same, but with time-outs of 2.8 s. They no longer say what a client with 5 s or a stock 30 s gets. |
+| The two in `write_stalls.rs` | The demands are the same, but with time-outs of 2.8 s. They no longer say what a client with 5 s or a stock 30 s gets. **Since restored:** both also run with those, which showed [a bug](bugs/late-answers-pass-for-healthy.md). |
 | `a_follower_that_has_only_a_new_leaders_high_watermark_is_not_admitted` | As strict: only its setting up has changed. |
 | `uplink.rs` | A kinder model for every seed, since short streams take no share. No check has changed. |
 | The quorum's stand-in controller | No check has changed. It now refuses a stale registration, so those tests no longer meet one. |

@@ -257,9 +257,11 @@ impl Request {
 
     /// Whether this broker leads every partition to which it would append.
     pub(crate) fn is_led_by(&mut self, replicas: &mut shoal_partitions::ReplicaHandle) -> bool {
-        let write = self.handler.as_produce().into_iter();
-        let ids = Vec::from_iter(write.flat_map(|it| it.appends(replicas.image())).map(|(id, _)| id));
-        ids.into_iter().all(|id| replicas.leading(id).is_ok())
+        self.appends_to(replicas.image()).into_iter().all(|id| replicas.leading(id).is_ok())
+    }
+
+    pub fn appends_to(&mut self, image: &Image) -> Vec<shoal_base::PartitionId> {
+        self.handler.as_produce().into_iter().flat_map(|it| it.appends(image)).map(|(id, _)| id).collect()
     }
 
     /// For how long its client waits, if it is a produce request that wants an answer.

@@ -1,17 +1,18 @@
-//! The two promises about time: a new leader within 15 s, and a prompt answer to every write.
+//! The promise of a new leader within 15 s.
 //!
-//! The first has conditions, which are judged here from the faults themselves and never from what the
+//! It has conditions, which are judged here from the faults themselves and never from what the
 //! brokers believe. `progress` asks for more, of a cluster that is left in peace.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use shoal_base::failover::SLOW_NETWORK;
-use shoal_base::{BrokerId, LeaderEpoch, Offset, PartitionId};
+use shoal_base::{BrokerId, LeaderEpoch, PartitionId};
 use shoal_metadata::{BrokerState, Image, LogDisk, Partition, Replica, ReplicaState};
 use shoal_node::quorum::Situation;
 use shoal_storage::Identity;
 
+use super::answers::Progress;
 use super::cuts::Cuts;
 use super::excuses::name_of;
 use super::order::describe;
@@ -20,9 +21,6 @@ use crate::world::{Drive, JobKind, World};
 use crate::{ms, secs};
 
 pub(super) const NEW_LEADER_WITHIN: Duration = secs(15);
-/// How we read "prompt". It counts from the last progress of any log that the broker leads, but only up to the write's own time-out.
-const ANSWER_WITHIN: Duration = secs(5);
-const AFTER_ITS_TIMEOUT: Duration = ms(2200);
 /// A controller looks for fenced voters once a second, and we ten times.
 const KNOCKS_APART: Duration = ms(1200);
 
@@ -58,8 +56,7 @@ pub struct Liveness {
     leaderless: BTreeMap<PartitionId, (Duration, LeaderEpoch)>,
     /// When each replica of those was last seen without a stamp. A leader that gives it one may come and go unseen.
     unstamped_at: BTreeMap<(PartitionId, BrokerId), Duration>,
-    /// By broker: how far the followers of its partitions have got in all, and since when.
-    progress: Vec<(Offset, Duration)>,
+    pub(super) progress: Progress,
     pub(super) cuts: Cuts,
 }
 
@@ -79,7 +76,7 @@ impl Liveness {
             majority_since: None,
             leaderless: BTreeMap::new(),
             unstamped_at: BTreeMap::new(),
-            progress: vec![(0, Duration::ZERO); brokers],
+            progress: Progress::default(),
             cuts: Cuts::default(),
         }
     }
@@ -186,41 +183,6 @@ impl World {
 
     fn anchors_of(&self, believer: BrokerId) -> &[BrokerId] {
         self.process(believer).map_or(&[], |process| &process.control.status().anchors)
-    }
-
-    fn check_answers(&mut self) {
-        for broker in self.brokers() {
-            let progressed_at = self.note_progress(broker);
-            let Some(process) = self.process(broker).filter(|process| !process.data_thread.paused) else {
-                continue;
-            };
-            for (since, timeout) in
-                process.clients.ports.values().filter_map(|port| port.oldest_unanswered_write())
-            {
-                let waited = self.now - since.max(process.data_thread.resumed_at);
-                let is_excused = self.now - progressed_at <= ANSWER_WITHIN
-                    && waited.saturating_sub(AFTER_ITS_TIMEOUT) <= timeout;
-                if waited > ANSWER_WITHIN && !is_excused {
-                    broken!(Refusal, "broker {broker} has kept a write waiting for {waited:?}");
-                }
-            }
-        }
-    }
-
-    /// Returns when this leader last committed a record, or one of its followers got one.
-    fn note_progress(&mut self, leader: BrokerId) -> Duration {
-        let led = self.checks.order.newest.partitions().filter(|(_, it)| it.leader == Some(leader));
-        let copies = led.flat_map(|(id, it)| it.brokers().map(move |it| (it, id)));
-        let logs =
-            copies.filter_map(|(broker, id)| Some((broker, self.process(broker)?.data.replicas().log(id)?)));
-        let reached = logs.fold(0, |sum: Offset, (broker, log)| {
-            sum.wrapping_add(if broker == leader { log.committed() } else { log.end() })
-        });
-        let (before, since) = &mut self.checks.liveness.progress[leader.0 as usize];
-        if std::mem::replace(before, reached) != reached {
-            *since = self.now;
-        }
-        *since
     }
 
     /// The well brokers, less as few as must go for the rest to reach each other.

@@ -4,6 +4,7 @@
 //! `replicas` and `deletion` at its logs and the `audit` at its disk, which finds a broken promise sooner than a client would.
 
 mod addresses;
+mod answers;
 mod audit;
 mod bookmarks;
 mod commands;

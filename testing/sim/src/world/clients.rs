@@ -46,15 +46,21 @@ pub struct Port {
     is_flooder: bool,
     is_dismissed: bool,
     muted_until: Moment,
-    /// When each of the unanswered requests that have gone in did so, and its time-out, if it is a write.
-    handled: VecDeque<Option<(Duration, Duration)>>,
+    /// The unanswered requests that have gone in, or `None` for those that are no writes.
+    handled: VecDeque<Option<Write>>,
     /// Present while an honest client's request waits for nothing but its turn.
     pub wait: Option<Wait>,
 }
 
+pub struct Write {
+    pub since: Duration,
+    pub timeout: Duration,
+    pub partitions: Vec<shoal_base::PartitionId>,
+}
+
 impl Port {
-    pub fn oldest_unanswered_write(&self) -> Option<(Duration, Duration)> {
-        self.handled.front().copied().flatten()
+    pub fn oldest_unanswered_write(&self) -> Option<&Write> {
+        self.handled.front()?.as_ref()
     }
 }
 
@@ -167,11 +173,15 @@ impl Driver<Client<Queues>> for Visitor<'_> {
         delay
     }
 
-    fn handle(&mut self, id: ConnectionId, request: Request) {
+    fn handle(&mut self, id: ConnectionId, mut request: Request) {
         let nanos = if request.pipelines() { NANOS_A_BYTE_WRITTEN } else { NANOS_A_BYTE_ASKED };
         self.lap += CALL + Duration::from_nanos(request.memory() as u64) * nanos;
-        let since = request.pipelines().then(|| (self.at, request.write_timeout().unwrap_or(Duration::MAX)));
-        self.port(id).handled.push_back(since);
+        let write = request.pipelines().then(|| Write {
+            since: self.at,
+            timeout: request.write_timeout().unwrap_or(Duration::MAX),
+            partitions: request.appends_to(self.plane.replicas().image()),
+        });
+        self.port(id).handled.push_back(write);
         self.plane.handle(self.now, DataInput::ClientRequest(id, request));
     }
 

@@ -13,6 +13,8 @@ use shoal_storage::Limits;
 use crate::cast::*;
 use crate::slow_brokers::Load;
 
+const STOCK_TIMEOUT: Duration = secs(30);
+
 /// The longest time without an acknowledgement, for producers that each try one write once. A retry could be
 /// acknowledged at once, as one that is in the log already.
 pub async fn longest_write_stall(sim: &Sim, partition: &TopicPartition, time: Duration) -> Duration {
@@ -124,30 +126,59 @@ fn so_is_one_whose_disk_crawls_beside_voters_whose_disks_do() {
 
 #[test]
 fn but_no_leader_moves_when_every_disk_crawls() {
-    script(Setup::of(3), async |sim| {
-        let (partition, _) = written(sim, "t", &sim.brokers()).await;
-        sim.brokers().into_iter().for_each(|broker| sim.delay_jobs(broker, JobKind::Wal, ms(2500)));
-        assert!(longest_stall_of_writes_within(WRITE_TIMEOUT, sim, &partition, FOR_GOOD).await > FAILOVER);
-        assert_eq!(sim.state_of(&partition).unwrap().epoch.0, 0);
-    });
+    for timeout in [WRITE_TIMEOUT, secs(5), STOCK_TIMEOUT] {
+        script(Setup::of(3), async move |sim| {
+            let (partition, _) = written(sim, "t", &sim.brokers()).await;
+            sim.brokers().into_iter().for_each(|broker| sim.delay_jobs(broker, JobKind::Wal, ms(2500)));
+            assert!(longest_stall_of_writes_within(timeout, sim, &partition, FOR_GOOD).await > FAILOVER);
+            assert_eq!(sim.state_of(&partition).unwrap().epoch.0, 0);
+        });
+    }
 }
 
-#[test]
-fn any_broker_says_failing_for_as_long_as_a_leader_that_stays_takes_no_write() {
-    apart(async |sim| {
-        let (partition, _) = written(sim, "t", &[A, B]).await;
-        sim.configure_cluster(&[("slow.broker.detection.enable", false.to_string())]).await;
-        // With two in sync a write crosses that link once, so this delay makes none overdue.
-        sim.set_uplink(A, BadLink { delay: ms(1600), ..BadLink::default() });
-        assert!(longest_write_stall(sim, &partition, FOR_GOOD).await <= FAILOVER);
-        assert_ne!(sim.status_at(C).await.unwrap().health, Health::Failing);
-        sim.set_uplink(A, BadLink { delay: ms(2900), ..BadLink::default() });
-        assert!(longest_stall_of_writes_within(WRITE_TIMEOUT, sim, &partition, FOR_GOOD).await > FAILOVER);
+/// A's packets come to take 2.9 s, beside a single follower.
+async fn delay_the_leader(sim: &Sim) -> TopicPartition {
+    let (partition, _) = written(sim, "t", &[A, B]).await;
+    sim.configure_cluster(&[("slow.broker.detection.enable", false.to_string())]).await;
+    // With two in sync a write crosses that link once, so this delay makes none overdue.
+    sim.set_uplink(A, BadLink { delay: ms(1600), ..BadLink::default() });
+    assert!(longest_write_stall(sim, &partition, FOR_GOOD).await <= FAILOVER);
+    assert_ne!(sim.status_at(C).await.unwrap().health, Health::Failing);
+    sim.set_uplink(A, BadLink { delay: ms(2900), ..BadLink::default() });
+    partition
+}
+
+fn says_failing_while_no_write_is_taken(timeout: Duration) {
+    apart(async move |sim| {
+        let partition = delay_the_leader(sim).await;
+        assert!(longest_stall_of_writes_within(timeout, sim, &partition, FOR_GOOD).await > FAILOVER);
         let status = sim.status_at(C).await.unwrap();
         assert_eq!((status.health, status.partitions.read_only), (Health::Failing, 0), "{}", status.headline);
         sim.set_uplink(A, BadLink::default());
         longest_write_stall(sim, &partition, secs(5)).await;
         assert_ne!(sim.status_at(C).await.unwrap().health, Health::Failing);
+    });
+}
+
+#[test]
+fn any_broker_says_failing_for_as_long_as_a_leader_that_stays_takes_no_write() {
+    says_failing_while_no_write_is_taken(WRITE_TIMEOUT);
+}
+
+/// See `journal/bugs/late-answers-pass-for-healthy.md`.
+#[test]
+#[should_panic(expected = "left: (Healthy")]
+fn and_if_only_its_answers_come_too_late_for_its_writers() {
+    says_failing_while_no_write_is_taken(secs(5));
+}
+
+#[test]
+fn but_a_stock_client_gets_through_there() {
+    apart(async |sim| {
+        let partition = delay_the_leader(sim).await;
+        assert!(longest_stall_of_writes_within(STOCK_TIMEOUT, sim, &partition, FOR_GOOD).await <= FAILOVER);
+        assert_ne!(sim.status_at(C).await.unwrap().health, Health::Failing);
+        assert_eq!(sim.state_of(&partition).unwrap().epoch.0, 0);
     });
 }
 
