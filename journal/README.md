@@ -58,7 +58,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [overtaking-sends](overtaking-sends.md): a send of KafkaJS waits for the retry whose sequence it would take.
 - [batch-table](batch-table.md): one table says whether a batch is new, a retry or refused.
 - [cost-of-the-later-fixes](cost-of-the-later-fixes.md): what the fixes after 0.3.0 cost, on three loads.
-- [default-bounds](default-bounds.md): each default bound beside the brief's size, and the three that have no room.
+- [default-bounds](default-bounds.md): each default bound beside the brief's size, and ten of them tried.
 - [producer-budget](producer-budget.md): forgetting producers without storing a retry twice, and what else grows.
 - [forgotten-producers](forgotten-producers.md): how a forgotten producer shows that its batch overtakes none, if it cannot bear a refusal.
 - [full-disks](full-disks.md): keeping the room that it takes to make room.

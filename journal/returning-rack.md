@@ -92,5 +92,5 @@ It is not one entry, since brokers arrive over a second, and none should wait fo
 
 - **Fifteen round trips pass before the first byte is copied.** Three would go if an answer could use the connection of its question.
 - **The least rate.** Where writers feel the copy, it takes 2.9 s at 1.5 million records a second, and 8 s at 4.5 million.
-- **A controller's turn is not strictly bounded.** It works on 256 routine letters, and decodes all that have come.
-- [A follower that stays out while links are full](bugs/follower-stays-out-while-links-are-full.md) has another cause, and is as it was.
+- **A controller's turn is not strictly bounded.** It works on 256 routine letters or 64 KB of them, and decodes all that have come.
+- [A follower that stays out while links are full](bugs/follower-stays-out-while-links-are-full.md) had other causes.

@@ -3,7 +3,7 @@
 Each has a file that tells how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. A bug's kind is (A) lost data, (B) a wrong answer,
 (C) a crash or hang, (D) a security hole, or (E) another broken promise. What is left of each is under [Known issues](../../docs/known-issues.md).
 
-## Fixed (900)
+## Fixed (905)
 
 - **Lost data:** [a-seed-outvotes-a-survivor](a-seed-outvotes-a-survivor.md), [abandoned-request](abandoned-request.md),
   [another-kafka-brokers-retention-empties-the-copy](another-kafka-brokers-retention-empties-the-copy.md),
@@ -471,11 +471,13 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
 - **Other broken promises:** [added-partitions-fail-a-send-of-kafkajs](added-partitions-fail-a-send-of-kafkajs.md),
   [advice-after-a-failed-login-leads-nowhere](advice-after-a-failed-login-leads-nowhere.md), [anchors-window](anchors-window.md),
   [backup-fails-if-a-topic-is-deleted](backup-fails-if-a-topic-is-deleted.md), [bad-lz4-block-stops-consumers](bad-lz4-block-stops-consumers.md),
-  [blind-witness](blind-witness.md), [broker-that-cannot-register-stays-unheard](broker-that-cannot-register-stays-unheard.md),
+  [blind-witness](blind-witness.md), [briefs-size-passes-two-bounds](briefs-size-passes-two-bounds.md),
+  [broker-that-cannot-register-stays-unheard](broker-that-cannot-register-stays-unheard.md),
   [broker-without-authorities-cannot-use-s3](broker-without-authorities-cannot-use-s3.md), [busy-controller-is-deposed](busy-controller-is-deposed.md),
   [busy-log-starves-scrub](busy-log-starves-scrub.md), [busy-partition-never-catches-up](busy-partition-never-catches-up.md),
   [busy-standby-has-whole-transactions](busy-standby-has-whole-transactions.md), [candidate-helps-its-rival](candidate-helps-its-rival.md),
   [catching-up-buries-live-writes](catching-up-buries-live-writes.md), [catching-up-climbs-on-its-own-harm](catching-up-climbs-on-its-own-harm.md),
+  [catching-up-crawls-on-far-links](catching-up-crawls-on-far-links.md),
   [clean-stop-is-not-believed-of-a-moved-folder](clean-stop-is-not-believed-of-a-moved-folder.md), [closed-window-resets](closed-window-resets.md),
   [command-config-changes-passwords-that-clients-take](command-config-changes-passwords-that-clients-take.md),
   [commit-stays-torn-below-the-minimum](commit-stays-torn-below-the-minimum.md), [compaction-never-fits](compaction-never-fits.md),
@@ -503,6 +505,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [failed-unawaited-write-drops-those-behind-it](failed-unawaited-write-drops-those-behind-it.md), [far-zone](far-zone.md),
   [fatal-error-is-no-json](fatal-error-is-no-json.md), [finished-backlog-fails-backups](finished-backlog-fails-backups.md),
   [first-tunnel-fails-the-transaction-after-an-abort](first-tunnel-fails-the-transaction-after-an-abort.md),
+  [follower-stays-out-while-links-are-full](follower-stays-out-while-links-are-full.md),
   [follower-with-slow-syncs-leaves-at-once](follower-with-slow-syncs-leaves-at-once.md),
   [forced-promotion-takes-a-finished-group-to-the-start](forced-promotion-takes-a-finished-group-to-the-start.md),
   [former-controller-bars-take-over](former-controller-bars-take-over.md), [franz-go-waits](franz-go-waits.md),
@@ -511,7 +514,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [greatest-time-waits-for-an-open-transaction](greatest-time-waits-for-an-open-transaction.md),
   [half-hung-link-passes-its-trial](half-hung-link-passes-its-trial.md), [hangs-up-without-controller](hangs-up-without-controller.md),
   [held-back-unawaited-writes-are-dropped](held-back-unawaited-writes-are-dropped.md),
-  [hierarchical-namespace-stops-emptying](hierarchical-namespace-stops-emptying.md), [hung-log-keeps-a-deleted-batch](hung-log-keeps-a-deleted-batch.md),
+  [hierarchical-namespace-stops-emptying](hierarchical-namespace-stops-emptying.md),
+  [hung-disk-shields-every-slow-broker](hung-disk-shields-every-slow-broker.md), [hung-log-keeps-a-deleted-batch](hung-log-keeps-a-deleted-batch.md),
   [hung-voter-of-bare-majority](hung-voter-of-bare-majority.md), [idle-consumers-wake-each-other](idle-consumers-wake-each-other.md),
   [idle-leader-keeps-a-dead-member](idle-leader-keeps-a-dead-member.md), [init-returns-before-brokers-serve](init-returns-before-brokers-serve.md),
   [invalid-certificate-is-loaded](invalid-certificate-is-loaded.md),
@@ -578,6 +582,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [stalled-controller-outlasts-idle-voters](stalled-controller-outlasts-idle-voters.md),
   [standby-beside-long-transactions-gets-no-backup](standby-beside-long-transactions-gets-no-backup.md), [start-blames-the-write](start-blames-the-write.md),
   [starved-controller](starved-controller.md), [sticky-librdkafka-cannot-change-protocol](sticky-librdkafka-cannot-change-protocol.md),
+  [stop-outlasts-five-seconds-on-a-far-network](stop-outlasts-five-seconds-on-a-far-network.md),
   [stopped-brokers-fast-clocks-refuse-certificates](stopped-brokers-fast-clocks-refuse-certificates.md), [take-over-declined](take-over-declined.md),
   [tcp-blocked](tcp-blocked.md), [throttle-debt](throttle-debt.md), [tickles-starve](tickles-starve.md),
   [tls-alert-drops-unawaited-writes](tls-alert-drops-unawaited-writes.md),
@@ -624,7 +629,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [refused-voter-cannot-stand-in](refused-voter-cannot-stand-in.md), [two-of-three-return-in-vain](two-of-three-return-in-vain.md),
   [wiped-plus-dead-stops](wiped-plus-dead-stops.md).
 
-## There was no time for these (51)
+## There was no time for these (50)
 
 - **Lost data:** [clone-with-its-memory-is-the-original](clone-with-its-memory-is-the-original.md),
   [given-up-change-undoes-a-later-one](given-up-change-undoes-a-later-one.md),
@@ -650,16 +655,14 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [stuck-thread-cannot-refuse](stuck-thread-cannot-refuse.md), [transactional-producer-hangs-behind-proxies](transactional-producer-hangs-behind-proxies.md).
 - **Security holes:** [user-that-is-deleted-amid-a-drill-stays-at-the-standby](user-that-is-deleted-amid-a-drill-stays-at-the-standby.md).
 - **Other broken promises:** [answered-deletion-bars-the-next](answered-deletion-bars-the-next.md), [broken-hook-stops-brokers](broken-hook-stops-brokers.md),
-  [catching-up-crawls-on-far-links](catching-up-crawls-on-far-links.md),
   [clocks-that-were-always-behind-refuse-right-timestamps](clocks-that-were-always-behind-refuse-right-timestamps.md),
   [deleted-named-topic-stops-the-backup-after-next](deleted-named-topic-stops-the-backup-after-next.md),
   [deleted-topic-keeps-its-room-behind-one-small-segment](deleted-topic-keeps-its-room-behind-one-small-segment.md),
   [demoted-leader-returns-beside-a-fenced-follower](demoted-leader-returns-beside-a-fenced-follower.md),
-  [erasure-misses-its-deadline-among-many-logs](erasure-misses-its-deadline-among-many-logs.md),
-  [follower-stays-out-while-links-are-full](follower-stays-out-while-links-are-full.md), [frozen-rack-loses-leaders](frozen-rack-loses-leaders.md),
+  [erasure-misses-its-deadline-among-many-logs](erasure-misses-its-deadline-among-many-logs.md), [frozen-rack-loses-leaders](frozen-rack-loses-leaders.md),
   [innocent-connections-are-closed](innocent-connections-are-closed.md), [kafkajs-reads-across-racks](kafkajs-reads-across-racks.md),
-  [large-batches-outlast-narrow-links](large-batches-outlast-narrow-links.md), [newcomer-waits-behind-a-flood](newcomer-waits-behind-a-flood.md),
-  [overload-on-far-links-stops-light-writers](overload-on-far-links-stops-light-writers.md),
+  [large-batches-outlast-narrow-links](large-batches-outlast-narrow-links.md), [late-answers-pass-for-healthy](late-answers-pass-for-healthy.md),
+  [newcomer-waits-behind-a-flood](newcomer-waits-behind-a-flood.md), [overload-on-far-links-stops-light-writers](overload-on-far-links-stops-light-writers.md),
   [refused-first-batch-is-forgotten-in-a-restart](refused-first-batch-is-forgotten-in-a-restart.md),
   [restless-producer-of-kafka-stops-cuts](restless-producer-of-kafka-stops-cuts.md),
   [slow-journal-costs-a-follower-its-place](slow-journal-costs-a-follower-its-place.md), [stock-clients-wait-a-minute](stock-clients-wait-a-minute.md),

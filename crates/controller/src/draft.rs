@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-use rustc_hash::FxHashMap;
 use shoal_base::{BrokerId, LeaderEpoch, Moment, Now, PartitionId, TopicId, mark};
 use shoal_metadata::{
     BrokerHealth, BrokerState, Delta, ElectionHistory, Event, EventKind, Fitness, Image, Partition,
     PartitionEdit, Record, Replica, ReplicaState, Task,
 };
 
+use crate::by_broker::ByBroker;
 use crate::history::History;
 use shoal_base::{Threshold, threshold};
 
@@ -26,7 +26,7 @@ pub struct Draft<'a> {
     len: usize,
     delta: Delta,
     /// A rack's loss asks about brokers half a million times, which the image's tree is too slow for.
-    live: FxHashMap<BrokerId, Candidate>,
+    live: ByBroker<Candidate>,
     pub history: &'a History,
 }
 
@@ -77,7 +77,7 @@ impl<'a> Draft<'a> {
 
     /// `None` unless the broker is live.
     pub fn candidate(&self, broker: BrokerId) -> Option<Candidate> {
-        self.live.get(&broker).copied()
+        self.live.get(broker)
     }
 
     pub fn fitness(&self, broker: BrokerId) -> Fitness {
@@ -101,7 +101,7 @@ impl<'a> Draft<'a> {
     }
 
     pub fn can_lead(&self, replica: &Replica) -> bool {
-        replica.replica_state == ReplicaState::Trusted && self.live.contains_key(&replica.broker)
+        replica.replica_state == ReplicaState::Trusted && self.live.get(replica.broker).is_some()
     }
 
     /// The smallest in-sync set with which the partition takes writes.
@@ -130,10 +130,9 @@ impl<'a> Draft<'a> {
     }
 
     fn review(&mut self, id: BrokerId) {
-        let gained = self.live.remove(&id).map_or(0, |candidate| candidate.gained);
-        if let Some(broker) = self.image.broker(id).filter(|broker| broker.is_live()) {
-            self.live.insert(id, Candidate { fitness: broker.fitness(), gained });
-        }
+        let gained = self.live.get(id).map_or(0, |candidate| candidate.gained);
+        let live = self.image.broker(id).filter(|broker| broker.is_live());
+        *self.live.slot(id) = live.map(|broker| Candidate { fitness: broker.fitness(), gained });
     }
 
     /// An empty `cause` keeps the one on record, which may still be why the broker is held down.
@@ -211,7 +210,7 @@ impl<'a> Draft<'a> {
         let lead = match after.leader {
             leader if leader == before.leader => Lead::Kept,
             Some(leader) => {
-                self.live.get_mut(&leader).expect("a new leader is live").gained += 1;
+                self.live.slot(leader).as_mut().expect("a new leader is live").gained += 1;
                 Lead::Moved
             }
             None => Lead::Lost,

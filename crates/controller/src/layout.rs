@@ -5,6 +5,8 @@ use shoal_base::BrokerId;
 use shoal_metadata::{Fitness, Image};
 use smallvec::SmallVec;
 
+use crate::by_broker::ByBroker;
+
 /// An index into [`Layout::hosts`].
 pub type HostIndex = usize;
 /// A partition's hosts, the preferred leader first.
@@ -41,7 +43,7 @@ pub struct Layout {
     /// The peers that a broker should share partitions with. Fewer make fuller replication batches and fewer
     /// fatal triples; more spread a dead broker's load wider.
     scatter_width: usize,
-    seats: FxHashMap<BrokerId, HostIndex>,
+    seats: ByBroker<HostIndex>,
     /// For each pair of hosts, the partitions that both hold.
     shared: Vec<u32>,
     /// Of those, the ones that prefer the first of the pair as their leader.
@@ -106,7 +108,7 @@ impl Layout {
     }
 
     pub fn seats(&self, brokers: impl IntoIterator<Item = BrokerId>) -> HostIndexes {
-        brokers.into_iter().filter_map(|broker| self.seats.get(&broker).copied()).collect()
+        brokers.into_iter().filter_map(|broker| self.seats.get(broker)).collect()
     }
 
     pub fn brokers(&self, seats: &[HostIndex]) -> Vec<BrokerId> {

@@ -11,6 +11,7 @@ mod absentees;
 mod admin;
 mod brokers;
 mod budget;
+mod by_broker;
 mod cells;
 mod clocks;
 mod deciding;

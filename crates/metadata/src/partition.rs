@@ -43,7 +43,7 @@ impl Replica {
 
 /// The controller keeps one of these for every partition of the cluster, so it is small and flat. `packed.rs` knows
 /// its encoding.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Partition {
     /// The preferred leader comes first, unless there is a `load_leader`.
     #[serde(deserialize_with = "crate::careful::replicas")]
@@ -55,6 +55,13 @@ pub struct Partition {
     pub version: u32,
     /// Set once the partition has been moved for its load: the replica that should lead it from then on.
     pub load_leader: Option<BrokerId>,
+}
+
+/// A derived one would clone the replicas one by one, and a rack's fence copies every partition twice.
+impl Clone for Partition {
+    fn clone(&self) -> Self {
+        Self { replicas: SmallVec::from_slice(&self.replicas), ..*self }
+    }
 }
 
 impl Partition {

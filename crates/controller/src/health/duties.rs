@@ -113,11 +113,13 @@ pub fn make_way_for_restarted(draft: &Draft, partition: &mut Partition) {
 }
 
 pub fn must_make_way(draft: &Draft, partition: &Partition, broker: BrokerId) -> bool {
-    let can_report = !matches!(
-        draft.image().broker_state(broker),
-        Some(BrokerState::Demoted(Work::Metadata | Work::DataThread))
-    );
-    draft.is_demoted(broker) && have_their_disks(draft, partition, if can_report { 1 } else { 2 })
+    let can_report = || {
+        !matches!(
+            draft.image().broker_state(broker),
+            Some(BrokerState::Demoted(Work::Metadata | Work::DataThread))
+        )
+    };
+    draft.is_demoted(broker) && have_their_disks(draft, partition, if can_report() { 1 } else { 2 })
 }
 
 /// Whether two members besides the leader have their disks, of which one serves and the other is at worst full.

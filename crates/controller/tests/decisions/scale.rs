@@ -3,9 +3,9 @@
 
 use std::collections::BTreeSet;
 use std::mem;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use shoal_base::BrokerId;
+use shoal_base::{BrokerId, decode, encode};
 use shoal_metadata::Delta;
 
 use crate::world::World;
@@ -104,4 +104,53 @@ fn so_do_they_with_small_topics_or_one_huge_one() {
 #[ignore = "slow without optimisation"]
 fn a_thousand_brokers_live_through_it_all() {
     life_of_a_cluster(1000, 200, 1000);
+}
+
+/// Makes one entry, with every page as encoded as the log leaves it, and tells of its steps.
+fn time_an_entry(world: &mut World, what: &str) {
+    let supplement = world.image.supplement();
+    world.image = decode(&encode(&world.image)).unwrap();
+    supplement.into_iter().for_each(|record| world.image.apply(record, &mut Delta::default()));
+    let began = Instant::now();
+    let records = world.controller.decide(world.now, &world.image).records;
+    let decided = began.elapsed();
+    let bytes = encode(&records);
+    world.image.apply_encoded(&bytes, &mut Delta::default()).unwrap();
+    println!(
+        "{what}: decided in {decided:.1?}, {} bytes, applied in {:.1?}",
+        bytes.len(),
+        began.elapsed() - decided
+    );
+    world.image.index += 1;
+}
+
+#[test]
+#[ignore = "a measurement"]
+fn what_a_racks_loss_and_return_cost_the_controller() {
+    let mut world = World::new(300, 3);
+    world.create(400, 100);
+    let rack = Vec::from_iter((1..300).step_by(3));
+    let later = |world: &mut World, ms| world.now.at = world.now.at + Duration::from_millis(ms);
+    for _ in 0..5 {
+        world.run_to_rest();
+        world.queue_verdict(rack.clone());
+        time_an_entry(&mut world, "\nthe fence");
+        later(&mut world, 500);
+        time_an_entry(&mut world, "a survey");
+        for some in rack.chunks(34) {
+            some.iter().for_each(|&id| world.queue_start(id, "rack1".to_owned()));
+            time_an_entry(&mut world, "34 brokers ask to register");
+            later(&mut world, 300);
+            time_an_entry(&mut world, "300 ms later");
+        }
+        world.queue_catch_ups();
+        for _ in 0..5 {
+            time_an_entry(&mut world, "rejoining");
+            later(&mut world, 20);
+        }
+        for _ in 0..3 {
+            later(&mut world, 2000);
+            time_an_entry(&mut world, "leaders go back");
+        }
+    }
 }

@@ -56,7 +56,7 @@ impl ControlPlane {
                 self.membership.handle_sign_of_life(from);
                 if !(self.is_ours(cluster) && self.can_wait(&body)) {
                     self.handle_letter(now, from, cluster, body);
-                } else if let Some((from, body)) = self.backlog.offer((from, body)) {
+                } else if let Some((from, body)) = self.backlog.offer((from, body), bytes.len()) {
                     self.handle_letter(now, from, cluster, body);
                 }
             }
@@ -123,7 +123,7 @@ impl ControlPlane {
                     self.outputs.push(ControlOutput::Exit(Err(reason)));
                 }
             }
-            ControlInput::Terminate => self.lifecycle.terminate(now.at, self.round_trip),
+            ControlInput::Terminate => self.lifecycle.terminate(now.at),
         }
     }
 
