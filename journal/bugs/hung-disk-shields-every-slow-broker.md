@@ -1,14 +1,6 @@
 # hung-disk-shields-every-slow-broker
 
-**Status:** open. **Kind:** E.
-
-**Feature:** failover. **Title:** While one broker's disk hangs, no other broker is demoted for slowness.
-
-**What is left:** For as long as a broker runs with a hung write-ahead log, every other broker that turns slow keeps its leaderships, and its writers wait. Nothing is lost. Stop the broker whose disk hangs.
-
-**Met:** in rare faults.
-
-**Test:** `hung-disk-shields-every-slow-broker`.
+**Status:** fixed. **Kind:** E.
 
 **Found by:** an independent check of the work on 0.6.0.
 
@@ -18,4 +10,6 @@ It is demoted if the first broker was killed instead, and on 0.5.0. The page on 
 **The cause.** `Health::hear_of_stall` (`controller/src/health/mod.rs`) gives the whole cluster a respite for any live broker's stall. A hung job is reported again and again with the same beginning, so `Respite::hear` takes it for the same stall, and moves the respite's end each time.
 But a broker that has been demoted is owed no backlog, and it has not woken.
 
-**A fix to try.** Let a stall earn the cluster no more respite once its broker is demoted, or bound each respite as a whole.
+**The fix.** Towards other brokers a stall counts for 3 s at most, after which its own broker is demoted or fenced. So their respite ends within 18 s of its beginning. The bug was never released.
+
+**The tests.** The case of this name, and `a_job_that_hangs_for_good_earns_the_other_brokers_18_s`.

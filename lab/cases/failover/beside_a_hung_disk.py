@@ -8,7 +8,7 @@ from support.rig import FAULT, case
 from support.wires import Writers, now
 
 
-@case(in_memory=True, fails="is not demoted")
+@case(in_memory=True)
 def hung_disk_shields_every_slow_broker(cluster):
     """One disk of six hangs, and its broker is demoted. Twenty seconds later each sync of a leader elsewhere takes 300 ms.
     In the control the first broker is killed instead."""

@@ -6,7 +6,7 @@ from support.rig import FAULT, case
 from support.wires import Wires, now
 
 
-@case(in_memory=True, fails="s to stop")
+@case(in_memory=True)
 def stop_outlasts_five_seconds_on_a_far_network(cluster):
     """P36. Round trips take 120 ms, or 2 ms in the control. A broker is cut off from the others, and is told to stop."""
     wires = Wires(cluster, 3)
