@@ -284,3 +284,21 @@ tests:
         exp_alerts:
           - exp_labels: { job: shoal, group: slow, topic: t, severity: warning }
             exp_annotations: { summary: "Group slow is 24k records behind in t, and that grows." }
+
+  - name: only an upgrade of brokers that stands still is named
+    interval: 1m
+    input_series:
+      - { series: 'shoal_build_info{job="a",namespace="n",pod="stuck-0"}', values: 1x60 }
+      - { series: 'kube_statefulset_replicas{namespace="n",statefulset="stuck"}', values: 3x60 }
+      - { series: 'kube_statefulset_status_replicas_updated{namespace="n",statefulset="stuck"}', values: 0x60 }
+      - { series: 'shoal_build_info{job="b",namespace="n",pod="slow-0"}', values: 1x60 }
+      - { series: 'kube_statefulset_replicas{namespace="n",statefulset="slow"}', values: 3x60 }
+      - { series: 'kube_statefulset_status_replicas_updated{namespace="n",statefulset="slow"}', values: 0x19 1x19 2x19 }
+      - { series: 'kube_statefulset_replicas{namespace="n",statefulset="foreign"}', values: 3x60 }
+      - { series: 'kube_statefulset_status_replicas_updated{namespace="n",statefulset="foreign"}', values: 0x60 }
+    alert_rule_test:
+      - eval_time: 55m
+        alertname: ShoalUpgradeWaits
+        exp_alerts:
+          - exp_labels: { namespace: n, statefulset: stuck, severity: warning }
+            exp_annotations: { summary: "The upgrade of stuck waits, with 3 pods left. Their annotation shoal/why-not says why." }

@@ -211,6 +211,17 @@ groups:
         annotations:
           summary: "The controller has changed {{ $value }} times in half an hour."
 
+      - alert: ShoalUpgradeWaits
+        # Only on Kubernetes, with kube-state-metrics.
+        expr: >-
+          max by (namespace, statefulset) (kube_statefulset_replicas - kube_statefulset_status_replicas_updated > 0
+          and changes(kube_statefulset_status_replicas_updated[25m]) == 0)
+          and on (namespace, statefulset) label_replace(shoal_build_info, "statefulset", "$1", "pod", "(.+)-[0-9]+")
+        for: 30m
+        labels: { severity: warning }
+        annotations:
+          summary: "The upgrade of {{ $labels.statefulset }} waits, with {{ $value }} pods left. Their annotation shoal/why-not says why."
+
       - alert: ShoalNotScraped
         expr: max by (job) (max_over_time(shoal_build_info[1d])) unless on (job) up == 1
         for: 2m

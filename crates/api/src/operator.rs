@@ -140,6 +140,9 @@ impl Handler for EnvelopeRequest {
             Ok(Question::Obstacles { broker }) if image.broker(BrokerId(broker)).is_none() => refuse(
                 Failure::new(ErrorCode::InvalidRequest, format!("The cluster has no broker {broker}.")),
             ),
+            Ok(Question::Obstacles { .. }) if api.troubles.cannot_commit => {
+                answer(&[shoal_status::Sample::CANNOT_COMMIT])
+            }
             Ok(Question::Obstacles { broker }) => answer(
                 &image.obstacles_to_stopping(BrokerId(broker), &api.quorum.voter_ids()).in_words(Some(image)),
             ),

@@ -269,6 +269,15 @@ impl<'a> Draft<'a> {
         decide(&mut Draft::new(self.now, &self.image, self.history))
     }
 
+    /// Runs `decide` on a copy, which takes this draft's place unless that fails.
+    pub fn attempt<E>(&mut self, decide: impl FnOnce(&mut Draft) -> Result<(), E>) -> Result<(), E> {
+        let mut copy = Draft { live: self.live.clone(), ..Draft::new(self.now, &self.image, self.history) };
+        decide(&mut copy)?;
+        self.records.extend(copy.records);
+        (self.image, self.live, self.len) = (copy.image, copy.live, self.len + copy.len);
+        Ok(())
+    }
+
     pub fn into_records(self) -> Vec<Record> {
         self.records
     }

@@ -60,7 +60,13 @@ pub fn choose<'a>(now: Moment, image: &'a Image, history: &History, current: &[B
     // A voter that is stopping still helps to finish a change, and can leave anchors behind only after that.
     let is_no_worse =
         |voters: &[_]| can_commit(voters) || matches!(current.len(), 4 | 6) && !can_commit(current);
-    let chosen = chosen.filter(|voters| is_no_worse(voters) && !founders_are_registering);
+    // A broker in maintenance may stop at any moment, so a majority that can spare it is not given up for one that cannot.
+    let can_spare =
+        |voters: &[_]| 2 * voters.iter().filter(|&&id| image.is_in_maintenance(id)).count() < voters.len();
+    let keeps_leaves =
+        |voters: &[_]| can_spare(voters) || !can_spare(current) || matches!(current.len(), 4 | 6);
+    let chosen =
+        chosen.filter(|voters| is_no_worse(voters) && keeps_leaves(voters) && !founders_are_registering);
     let mut voters = chosen.unwrap_or_else(|| current.to_vec());
     voters.sort_unstable();
     voters

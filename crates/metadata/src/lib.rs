@@ -29,6 +29,7 @@ mod partition;
 mod partitions;
 mod plans;
 mod quotas;
+mod racks;
 mod recalled;
 mod record;
 mod request;
@@ -70,6 +71,7 @@ pub use partition::{Partition, ReassignmentRole, Replica, ReplicaState};
 pub use partitions::Partitions;
 pub use plans::{PLAN_TAG, Plan};
 pub use quotas::{EntityName, QuotaEntity, QuotaKey, Quotas, Rates};
+pub use racks::{Crowding, Racks};
 pub use recalled::RecalledConfigs;
 pub use record::Record;
 pub use request::{

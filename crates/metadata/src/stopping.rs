@@ -29,6 +29,29 @@ impl Topic {
     pub fn has_no_spare(&self, partition: &Partition) -> bool {
         self.config.min_in_sync_of(partition) >= partition.destination().count()
     }
+
+    /// Whether the partition would take no writes without this broker, now or once its move has ended.
+    pub fn needs(
+        &self,
+        partition: &Partition,
+        id: BrokerId,
+        can_stand_in: impl Fn(BrokerId) -> bool,
+    ) -> bool {
+        let others = || partition.replicas.iter().filter(|it| it.broker != id && can_stand_in(it.broker));
+        let is_sound = |it: &&Replica| it.replica_state == ReplicaState::Trusted;
+        // A move under way may end at any moment, and its arrivals then count in place of those that leave.
+        let will_be_sound = |it: &&Replica| match it.reassignment_role {
+            ReassignmentRole::Staying => is_sound(it),
+            ReassignmentRole::Arriving => true,
+            ReassignmentRole::Leaving => false,
+        };
+        let is_needed_now = partition.holders().any(|it| it == id)
+            && others().filter(is_sound).count() < self.config.min_in_sync_of(partition);
+        let is_needed_later = partition.destination().any(|it| it == id)
+            && others().filter(will_be_sound).count()
+                < self.config.min_in_sync_among(partition.destination().count());
+        is_needed_now || is_needed_later
+    }
 }
 
 impl Broker {
@@ -59,33 +82,37 @@ impl Image {
         let stand_ins = BTreeSet::from_iter(self.brokers().filter(|it| it.can_stand_in()).map(Broker::id));
         for topic in self.topics() {
             for (partition_id, partition) in topic.partitions().filter(|(_, it)| it.replica(id).is_some()) {
-                let others = || partition.replicas.iter().filter(|it| it.broker != id);
-                let is_sound = |it: &&Replica| {
-                    it.replica_state == ReplicaState::Trusted && stand_ins.contains(&it.broker)
-                };
-                // A move under way may end at any moment, and its arrivals then count in place of those that leave.
-                let will_be_sound = |it: &&Replica| match it.reassignment_role {
-                    ReassignmentRole::Staying => is_sound(it),
-                    ReassignmentRole::Arriving => stand_ins.contains(&it.broker),
-                    ReassignmentRole::Leaving => false,
-                };
-                let needed = topic.config.min_in_sync_of(partition);
-                let is_needed_now =
-                    partition.holders().any(|it| it == id) && others().filter(is_sound).count() < needed;
-                let stays = partition.destination().any(|it| it == id);
-                let is_needed_later = stays && others().filter(will_be_sound).count() < needed;
-                if !is_needed_now && !is_needed_later {
+                if !topic.needs(partition, id, |it| stand_ins.contains(&it)) {
                     continue;
                 }
                 if topic.has_no_spare(partition) && partition.leader.is_some() {
                     found.without_spare.push(partition_id);
                 } else {
                     found.short.push(partition_id);
-                    found.absent.extend(others().filter(|it| !is_sound(it)).map(|it| it.broker));
+                    let is_absent = |it: &&Replica| {
+                        it.replica_state != ReplicaState::Trusted || !stand_ins.contains(&it.broker)
+                    };
+                    let absent = partition.replicas.iter().filter(is_absent).map(|it| it.broker);
+                    found.absent.extend(absent.filter(|&it| it != id));
                 }
             }
         }
         found
+    }
+
+    pub fn is_in_maintenance(&self, id: BrokerId) -> bool {
+        self.broker(id).is_some_and(|it| it.in_maintenance)
+    }
+
+    /// Whether the stop of the brokers in maintenance would stop the partition even if all others were well, where its
+    /// replicas are or where they are heading. Only the start of a maintenance may make this true.
+    pub fn rests_on_maintenance(&self, topic: &Topic, partition: &Partition) -> bool {
+        [ReassignmentRole::Arriving, ReassignmentRole::Leaving].into_iter().any(|left_out| {
+            let replicas = partition.replicas.iter().filter(|it| it.reassignment_role != left_out);
+            let (all, stopping) =
+                (replicas.clone().count(), replicas.filter(|it| self.is_in_maintenance(it.broker)).count());
+            stopping > 0 && all - stopping < topic.config.min_in_sync_among(all)
+        })
     }
 }
 

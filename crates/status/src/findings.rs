@@ -2,9 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use shoal_base::{BrokerId, Stall};
+use shoal_base::{BrokerId, PartitionId, Stall};
 use shoal_metadata::words::{self, count};
-use shoal_metadata::{Broker, BrokerState, Event, EventKind, Image, NameHold, Task, Topic};
+use shoal_metadata::{Broker, BrokerState, Event, EventKind, Image, NameHold, Racks, Task, Topic};
 
 use crate::{BrokerStatus, Counts, Finding, Health, ObjectStore, ShownState, Viewpoint};
 
@@ -138,9 +138,9 @@ pub fn list(from: Viewpoint<'_>, partitions: Counts, brokers: &[BrokerStatus]) -
         return findings;
     }
 
-    if from.cannot_commit {
+    if let Some(controller) = from.quorum.controller.filter(|_| from.cannot_commit) {
         found(
-            format!("the voters answer broker {}, the controller, but too few store its decisions", from.me),
+            format!("the voters answer broker {controller}, the controller, but too few store its decisions"),
             "Read the voters' logs, and look at their disks.",
         );
     }
@@ -439,7 +439,26 @@ pub fn list(from: Viewpoint<'_>, partitions: Counts, brokers: &[BrokerStatus]) -
     if let Some(what) = topics_without_spare(from.image) {
         found(format!("{what} {}", words::STOPS_IN_A_RESTART), words::AGAINST_STOPS_IN_A_RESTART);
     }
+    if let Some(what) = partitions_in_too_few_racks(from.image) {
+        found(
+            format!("the replicas of {what} were placed by hand, and could be in more racks"),
+            "One rack's loss may stop their writes. `shoal topic move` spreads them.",
+        );
+    }
     findings
+}
+
+/// The balancer spreads all others by itself.
+fn partitions_in_too_few_racks(image: &Image) -> Option<String> {
+    let racks = Racks::of(image);
+    let pinned = image
+        .topics()
+        .flat_map(|topic| topic.pinned.iter().map(|&index| PartitionId { topic: topic.id, index }));
+    let is_crowded = |id: &PartitionId| {
+        image.partition(*id).is_some_and(|it| !racks.crowdings(&Vec::from_iter(it.destination())).is_empty())
+    };
+    let crowded = Vec::from_iter(pinned.filter(is_crowded));
+    (!crowded.is_empty()).then(|| words::partitions(image, &crowded))
 }
 
 /// A topic of one replica surprises nobody by stopping, and neither does any topic of a cluster that has no third broker.

@@ -203,10 +203,14 @@ impl Sample {
     /// Why this broker cannot stop now. No topic is named, since anybody may ask.
     pub fn obstacles_to_stopping(&self) -> Vec<String> {
         match self.is_informed() {
+            true if self.cannot_commit => vec![Self::CANNOT_COMMIT.to_owned()],
             true => self.image.obstacles_to_stopping(self.me, &self.quorum.voter_ids()).in_words(None),
             false => vec![Self::MAY_BE_STALE.to_owned()],
         }
     }
+
+    pub const CANNOT_COMMIT: &str =
+        "the controller's decisions do not commit, so nobody would take its place";
 
     pub const MAY_BE_STALE: &str = "its metadata may be out of date";
 
@@ -214,7 +218,7 @@ impl Sample {
     pub const HAS_LEAVE: &str = "it can stop, and is in maintenance";
 
     pub fn is_in_maintenance(&self) -> bool {
-        self.image.broker(self.me).is_some_and(|it| it.in_maintenance)
+        self.image.is_in_maintenance(self.me)
     }
 
     /// Ready means that the next broker may be stopped, which is what a rolling restart needs to know.
@@ -222,8 +226,9 @@ impl Sample {
         if let Some(stall) = self.stall.filter(|stall| stall.is_serious() && status.registered) {
             return Some(format!("too slow at {} for {} s", stall.work.in_words(), stall.lasted.as_secs()));
         }
-        let Some(me) = status.own_broker().filter(|_| status.controller.is_some() && !self.cannot_commit)
-        else {
+        // The others still serve their partitions, and a balancer that dropped them all would leave clients none.
+        let is_stuck = self.cannot_commit && self.quorum.controller == Some(self.me);
+        let Some(me) = status.own_broker().filter(|_| status.controller.is_some() && !is_stuck) else {
             return Some(status.findings.first().map_or(&status.headline, |finding| &finding.what).clone());
         };
         // A broker that is only slower than its peers may stay so for good, and must not hold up every upgrade.

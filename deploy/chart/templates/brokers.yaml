@@ -3,7 +3,18 @@
 {{- if not (regexMatch "^[a-z][a-z0-9-]{0,39}$" $name) }}
 {{- fail "the release's name becomes a host's: give it a letter, and then up to 39 letters, digits or dashes" }}
 {{- end }}
-{{- range $id := untilStep (int .Values.brokers) (lookup "apps/v1" "StatefulSet" .Release.Namespace $name | dig "spec" "replicas" 0 | int) 1 }}
+{{- $present := lookup "apps/v1" "StatefulSet" .Release.Namespace $name | dig "spec" "replicas" 0 | int }}
+{{- /* After `helm uninstall`, only the volumes tell how many brokers there were. */}}
+{{- if not $present }}
+{{- range $id := untilStep (int .Values.brokers) (add .Values.brokers (len .Values.drained) 1 | int) 1 }}
+{{- if lookup "v1" "PersistentVolumeClaim" $.Release.Namespace (printf "data-%s-%d" $name $id) }}
+{{- if not (has (toString $id) (toStrings $.Values.drained)) }}
+{{- fail (printf "broker %d has a volume, and would not start: raise `brokers`, or list the id in `drained` if it was" $id) }}
+{{- end }}
+{{- end }}
+{{- end }}
+{{- end }}
+{{- range $id := untilStep (int .Values.brokers) $present 1 }}
 {{- if not (has (toString $id) (toStrings $.Values.drained)) }}
 {{- fail (printf "this would stop broker %d: run `shoal drain %d` first, and then list the id in `drained`" $id $id) }}
 {{- end }}

@@ -15,7 +15,7 @@ from support.kubernetes import ROOT, Kubernetes, render
 from support.rig import FAULT, case, host
 
 
-@case(fails="gave the broken release")
+@case
 def broken_upgrade_spreads_to_a_broker_that_crashes(cluster):
     """The chart's upgrade is broken, and has stopped at its first broker. Another crashes, and is down for 4 s. The control has no crash."""
     later = render("--set-string=env.SHOAL_DECIDERS=3")
@@ -52,21 +52,41 @@ def broken_upgrade_spreads_to_a_broker_that_crashes(cluster):
         )
 
 
-@case(fails="Helm said")
+@case
 def helm_rollback_stops_brokers_that_were_not_drained(cluster):
     """An upgrade has raised `brokers` from 3 to 6, and is taken back with `helm rollback`. The control takes it back with `helm upgrade`."""
-    api = Api(ROOT / "target/helm/helm", cluster.folder)
+    api = Api(ROOT / "target/helm/helm", cluster)
     chart = "shoal", ROOT / "deploy/chart", "--disable-openapi-validation", "--set=image.repository=shoal"
     for verb, brokers in ("install", 3), ("upgrade", 6):
         assert not (done := api.helm(verb, *chart, f"--set=brokers={brokers}")).returncode, done.stderr
         cluster.grow(api.replicas())
     cluster.create("t", "--partitions 24"), time.sleep(12)
     done = api.helm("rollback", "shoal") if FAULT else api.helm("upgrade", *chart, "--set=brokers=3")
-    assert FAULT or "shoal drain" in done.stderr, done.stderr
+    assert not done.returncode or "shoal drain" in "".join([done.stderr, *api.jobs_said]), done.stderr
+    assert FAULT or done.returncode
     # As the StatefulSet's controller does, which asks no budget.
     cluster.end(*range(api.replicas() + 1, 7), how=signal.SIGTERM), time.sleep(10)
     if status(cluster)["health"] == "failing":
         return f"Helm said '{done.stdout.strip()}', and left {api.replicas()} brokers: {cluster.cli('status').stdout.splitlines()[0]}"
+
+
+@case(ci=True)
+def helm_goes_back_only_if_no_broker_stops(cluster):
+    """A rollback to as many brokers is carried out. One to fewer is not, nor is a new install beside more brokers' volumes."""
+    api = Api(ROOT / "target/helm/helm", cluster)
+    chart = "shoal", ROOT / "deploy/chart", "--disable-openapi-validation", "--set=image.repository=shoal"
+    for verb, brokers in ("install", 3), ("upgrade", 6), ("upgrade", 6):
+        assert not (done := api.helm(verb, *chart, f"--set=brokers={brokers}")).returncode, done.stderr
+    assert not (done := api.helm("rollback", "shoal", 2)).returncode, done.stderr
+    if not api.helm("rollback", "shoal", 1).returncode or api.replicas() != 6:
+        return f"the rollback leaves {api.replicas()} brokers"
+    assert "would leave 3 of 6 brokers" in api.jobs_said[-1], api.jobs_said
+    api.server.objects.clear()
+    claim = {"kind": "PersistentVolumeClaim", "apiVersion": "v1", "metadata": {"name": "data-shoal-3"}}
+    api.server.objects["/api/v1/namespaces/default/persistentvolumeclaims/data-shoal-3"] = claim
+    if "broker 3 has a volume" not in api.helm("install", *chart).stderr:
+        return "a new install leaves out a broker"
+    assert not (done := api.helm("install", *chart, "--set=drained={3}")).returncode, done.stderr
 
 
 @case

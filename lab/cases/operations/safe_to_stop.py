@@ -6,7 +6,7 @@ from support.commands import must, status
 from support.rig import FAULT, case
 
 
-@case(fails="loss stops")
+@case
 def topic_replicas_pins_two_replicas_to_one_rack(cluster):
     """A topic goes from two replicas to three while one rack is in maintenance. Long after, another rack is lost. The control has no maintenance."""
     cluster.grow(6), cluster.create("t", "--partitions 6 --copies 2")
@@ -42,7 +42,7 @@ def can_stop_page_says_yes_after_another_broker_has_stopped(cluster):
     return yeses and f"/can-stop gave 200 in {yeses} of 5 rounds, though that stop would end the quorum and all writes"
 
 
-@case(fails="take no writes")
+@case
 def topic_replicas_takes_back_a_leave_to_stop(cluster):
     """In two racks, broker 2 has leave to stop. Another operator lowers a topic to two replicas, and then broker 2 stops. In the control it stops first."""
     type(cluster).racks = 2

@@ -1,14 +1,20 @@
-"""Just enough of Kubernetes' API server for the real Helm to install, upgrade and roll back. It only stores objects."""
+"""Just enough of Kubernetes' API server for the real Helm to install, upgrade and roll back. It stores objects, and runs Jobs."""
 
 import base64
 import json
 import re
+import ssl
 import subprocess
 import threading
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
+from shoal_rig.shell import sh
+
+from support.kubernetes import ACCOUNT
+
 KINDS = {
-    "v1": "ConfigMap Secret Service ServiceAccount",
+    "v1": "ConfigMap PersistentVolumeClaim Pod Secret Service ServiceAccount",
+    "batch/v1": "Job",
     "apps/v1": "StatefulSet Deployment DaemonSet",
     "policy/v1": "PodDisruptionBudget",
     "rbac.authorization.k8s.io/v1": "Role RoleBinding ClusterRole ClusterRoleBinding",
@@ -66,13 +72,21 @@ class Handler(BaseHTTPRequestHandler):
         if self.command == "POST":
             path += "/" + body["metadata"]["name"]
         if self.command in ("POST", "PUT", "PATCH"):
-            objects[path] = merged(objects[path], body) if self.command == "PATCH" else body
+            objects[path] = merged(objects.get(path, {}), body) if self.command == "PATCH" else body
+            if "/jobs/" in path:
+                self.server.run(objects[path])
         found = PAGES.get(path) or (objects.pop if self.command == "DELETE" else objects.get)(path, None)
         if path.endswith("/secrets"):
             wanted = dict(re.findall(r"(\w+)%3D(\w+)", self.path.replace("%2C", ",")))
             items = [it for at, it in objects.items() if at.startswith(path)]
             items = [it for it in items if wanted.items() <= it["metadata"].get("labels", {}).items()]
             found = {"kind": "SecretList", "apiVersion": "v1", "items": items}
+        if path.endswith(("/jobs", "/pods")):
+            if "watch=true" in self.path:
+                return self.send_error(400)
+            items = [it for at, it in objects.items() if at.startswith(path)]
+            kind, version = ("JobList", "batch/v1") if path.endswith("/jobs") else ("PodList", "v1")
+            found = {"kind": kind, "apiVersion": version, "metadata": {"resourceVersion": "1"}, "items": items}
         missing = {"kind": "Status", "apiVersion": "v1", "status": "Failure", "reason": "NotFound", "code": 404}
         text = json.dumps(found or missing).encode()
         self.send_response(200 if found else 404), self.send_header("content-type", "application/json")
@@ -85,10 +99,28 @@ class Handler(BaseHTTPRequestHandler):
 
 
 class Api:
-    def __init__(self, helm, folder):
-        self.server, self.program, self.folder = ThreadingHTTPServer(("127.0.0.1", 6443), Handler), helm, folder
-        self.server.objects = {}
-        threading.Thread(target=self.server.serve_forever, daemon=True).start()
+    def __init__(self, helm, cluster):
+        self.program, self.shoal, self.folder, self.jobs_said = helm, cluster.shoal, cluster.folder, []
+        (account := self.folder / "account").mkdir()
+        (account / "token").write_text("any"), (account / "namespace").write_text("default")
+        names = "-subj /CN=api -addext subjectAltName=IP:127.0.0.1 -addext basicConstraints=CA:false"
+        sh(f"cd {account} && openssl req -x509 -newkey rsa:2048 -nodes {names} -keyout api.key -out ca.crt")
+        tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+        tls.load_cert_chain(account / "ca.crt", account / "api.key")
+        self.server, for_pods = (ThreadingHTTPServer(("127.0.0.1", port), Handler) for port in (6443, 6444))
+        for_pods.socket, objects = tls.wrap_socket(for_pods.socket, server_side=True), {}
+        for server in self.server, for_pods:
+            server.objects, server.run = objects, self.run
+            threading.Thread(target=server.serve_forever, daemon=True).start()
+
+    def run(self, job):
+        words = " ".join(job["spec"]["template"]["spec"]["containers"][0]["args"])
+        mount = f"mount -t tmpfs none /run && mkdir -p {ACCOUNT} && mount --bind {self.folder}/account {ACCOUNT}"
+        server = "KUBERNETES_SERVICE_HOST=127.0.0.1 KUBERNETES_SERVICE_PORT=6444"
+        line = ["unshare", "--mount", "sh", "-c", f"{mount} && {server} {self.shoal} {words}"]
+        ran = subprocess.run(line, text=True, capture_output=True)
+        self.jobs_said.append(ran.stdout + ran.stderr)
+        job["status"] = {"conditions": [{"type": "Failed" if ran.returncode else "Complete", "status": "True"}]}
 
     def helm(self, *words):
         environment = {

@@ -92,10 +92,15 @@ impl Sim {
 
     /// Why `/readyz` would fail at this broker.
     pub fn unready(&self, broker: BrokerId) -> Option<String> {
+        let sample = self.sample(broker);
+        sample.unready(&sample.status())
+    }
+
+    /// What this broker's dashboard and metrics go by.
+    pub fn sample(&self, broker: BrokerId) -> shoal_status::Sample {
         let world = self.world();
         let control = &world.process(broker).expect("only a running broker answers").control;
-        let sample = control.sample(world.machine(broker).clock.read(world.now).at);
-        sample.unready(&sample.status())
+        control.sample(world.machine(broker).clock.read(world.now).at)
     }
 
     /// Whether a control message from the present run of `from` has reached the present run of `broker`.

@@ -47,6 +47,8 @@ pub(crate) enum Promise {
     /// A broker is advertised only once its floating address leads to it, and in a calm cluster each address
     /// has one holder: its owner, or an address holder while the owner is down.
     Addresses,
+    /// No later change makes a partition depend on a broker in maintenance.
+    LeaveToStop,
     /// Once the faults end, the cluster repairs itself and takes writes.
     Progress,
     /// A broker starts, and neither spins nor exits unasked.

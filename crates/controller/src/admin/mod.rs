@@ -127,6 +127,20 @@ impl<'a> Desk<'a> {
     }
 
     fn answer(&mut self, draft: &mut Draft, admin: Admin) -> Answer {
+        let Some(reach) = maintenance::Reach::of(draft.image(), &admin) else {
+            return self.carry_out(draft, admin);
+        };
+        let (before, reassigned) = (draft.image().clone(), self.reassigned.len());
+        draft.attempt(|draft| {
+            self.carry_out(draft, admin)?;
+            maintenance::check_leaves_stand(&before, draft.image(), &reach).inspect_err(|_| {
+                (self.layout, self.room) = (None, None);
+                self.reassigned.truncate(reassigned);
+            })
+        })
+    }
+
+    fn carry_out(&mut self, draft: &mut Draft, admin: Admin) -> Answer {
         self.effort += effort::effort(draft.image(), &admin, self.layout.is_some());
         mirrors::refuse_change_of_stage(draft.image(), &admin)?;
         if matches!(
@@ -159,20 +173,20 @@ impl<'a> Desk<'a> {
                     Admin::ConfigureCluster { changes, replace } => {
                         configs::cluster(draft, changes, replace)?
                     }
-                    admin => self.answer(draft, admin)?,
+                    admin => self.carry_out(draft, admin)?,
                 }
                 terms::raise_serial(draft, stamp);
                 Ok(())
             }
             Admin::Warranted(warrant, admin) => {
                 terms::check_deletion(draft.image(), warrant, &admin)?;
-                self.answer(draft, *admin)
+                self.carry_out(draft, *admin)
             }
             Admin::Planned(plan, step) if plan.is_outdated(draft.image(), &step) => refuse(
                 RefusalKind::InvalidRequest,
                 "Somebody else has changed configs or ACLs since this was planned; plan it again.",
             ),
-            Admin::Planned(_, step) => self.answer(draft, *step),
+            Admin::Planned(_, step) => self.carry_out(draft, *step),
             Admin::DeleteTopic(topic) => topics::delete(draft, topic),
             Admin::ConfigureTopic { topic, changes, replace } => {
                 configs::topic(draft, topic, changes, replace)

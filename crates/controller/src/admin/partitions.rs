@@ -3,7 +3,10 @@
 use std::cmp::Reverse;
 
 use shoal_base::{BrokerId, Offset, PartitionId};
-use shoal_metadata::{Floor, Partition, ReassignmentRole, Record, RefusalKind, Replica, ReplicaState};
+use shoal_metadata::{
+    Broker, Crowding, Floor, Image, Partition, Racks, ReassignmentRole, Record, RefusalKind, Replica,
+    ReplicaState, Task,
+};
 
 use super::{Answer, check_assignment, find_partition, refuse};
 use crate::draft::Draft;
@@ -27,6 +30,7 @@ pub fn reassign(
     let destination = match destination {
         Some(brokers) => {
             check_assignment(draft.image(), &brokers)?;
+            check_racks(draft.image(), &before, &brokers)?;
             book_room(room, id, &before, &brokers)?;
             draft.push(Record::PartitionsPinned(id.topic, id.index..id.index + 1));
             if before.load_leader.is_some() {
@@ -44,6 +48,32 @@ pub fn reassign(
         draft.edit_election_history(id, |election_history| election_history.stand_ins.clear());
     }
     Ok(())
+}
+
+/// A person may put replicas into any racks, and the balancer then leaves them. But a change of the replication factor must not
+/// crowd one rack for good because another is away for now, as it would by any tool that chooses among the brokers that serve.
+fn check_racks(image: &Image, before: &Partition, destination: &[BrokerId]) -> Answer {
+    let earlier = Vec::from_iter(before.destination());
+    if earlier.len() == destination.len() {
+        return Ok(());
+    }
+    let (had, has) =
+        (|it: &&Broker| earlier.contains(&it.id()), |it: &&Broker| destination.contains(&it.id()));
+    let is_passed_over = |it: &Crowding| {
+        let is_new =
+            it.crowded.iter().any(|it| has(it) && !had(it)) || it.spared.iter().any(|it| had(it) && !has(it));
+        is_new && it.spared.iter().all(|it| has(it) || !it.may(Task::FillGap))
+    };
+    let racks = Racks::of(image);
+    let Some(Crowding { crowded, spared }) = racks.crowdings(destination).into_iter().find(is_passed_over)
+    else {
+        return Ok(());
+    };
+    let (crowded, spared) = (crowded[0].rack(), spared[0].rack());
+    let message = format!(
+        "Rack {crowded} would keep a replica that belongs in rack {spared}, which is out of service; wait for it, or drain its brokers."
+    );
+    refuse(RefusalKind::InvalidAssignment, message)
 }
 
 /// A broker that has not reported, as when it is down, is taken at the operator's word. If its report then shows

@@ -21,7 +21,7 @@ const STEP: usize = 4000;
 /// Each change brings another survey, so this goes on until no leader can move.
 pub(super) fn leave_maintenance(draft: &mut Draft) {
     let image = draft.image().clone();
-    let is_out = |id| image.broker(id).is_some_and(|it| it.in_maintenance);
+    let is_out = |id| image.is_in_maintenance(id);
     for broker in image.brokers().filter(|it| it.in_maintenance).map(Broker::id) {
         let held = Vec::from_iter(image.partitions().filter(|(_, it)| it.replica(broker).is_some()));
         let mut left = STEP_PER_BROKER.get().max(held.len() as u32 / STEPS);

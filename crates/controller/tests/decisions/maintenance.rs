@@ -126,3 +126,69 @@ fn a_demoted_voter_is_no_part_of_the_majority() {
     world.image.apply(demoted, &mut Default::default());
     assert!(obstacles(world, 2).stops_quorum);
 }
+
+fn reassign(world: &mut World, to: &[i32]) -> Result<(), RefusalKind> {
+    world.admin(Admin::Reassign { partition: P, replicas: Some(ids(to.iter().copied())) })
+}
+
+/// `journal/bugs/topic-replicas-takes-back-a-leave-to-stop.md`
+#[test]
+fn no_later_request_takes_back_a_leave_to_stop() {
+    let world = &mut world(6, &[]);
+    world.create_as("t", NewPartitions::Assigned(vec![ids([3, 4, 5])])).unwrap();
+    maintain(world, 4, true).unwrap();
+    world.run_to_rest();
+    let strict = |key: &str| [(key.to_owned(), Some("3".to_owned()))].into();
+    let pair = || vec![ids([3, 4])];
+    for admin in [
+        Admin::Reassign { partition: P, replicas: Some(ids([3, 4])) },
+        Admin::Reassign { partition: P, replicas: Some(ids([4])) },
+        Admin::ConfigureTopic { topic: P.topic, changes: strict("min.insync.replicas"), replace: false },
+        Admin::ConfigureCluster { changes: strict("min.insync.replicas"), replace: false },
+        Admin::CreateTopic {
+            name: "u".into(),
+            partitions: NewPartitions::Assigned(pair()),
+            config: [].into(),
+        },
+    ] {
+        assert_eq!(world.admin(Admin::Rehearse(admin.clone().into())), Err(RefusalKind::InvalidRequest));
+        assert_eq!(world.admin(admin), Err(RefusalKind::InvalidRequest));
+        assert_eq!(obstacles(world, 4), Obstacles::default());
+    }
+    world.create_as("u", NewPartitions::Placed { count: Some(9), copies: Some(2) }).unwrap();
+    assert_eq!((reassign(world, &[3, 5]), obstacles(world, 4)), (Ok(()), Obstacles::default()));
+}
+
+#[test]
+fn a_broker_that_is_down_takes_no_place_beside_one_with_leave_but_stops_no_new_topic() {
+    let world = &mut world(6, &[]);
+    world.create_as("t", NewPartitions::Assigned(vec![ids([3, 4, 5])])).unwrap();
+    maintain(world, 4, true).unwrap();
+    world.send(2, Request::HandOver);
+    assert_eq!(reassign(world, &[3, 4, 2]), Err(RefusalKind::InvalidRequest));
+    assert_eq!(world.create_as("u", NewPartitions::Assigned(vec![ids([3, 4, 2])])), Ok(()));
+}
+
+#[test]
+fn a_drain_leaves_no_broker_with_leave_as_one_of_two_voters() {
+    let world = &mut world(3, &[]);
+    maintain(world, 1, true).unwrap();
+    world.admin(Admin::Drain { broker: BrokerId(2), cancel: false }).unwrap();
+    let voters = |world: &mut World| world.controller.choose_voters(world.now, &world.image, &ids(0..3));
+    assert_eq!(voters(world), ids(0..3));
+    maintain(world, 1, false).unwrap();
+    assert_eq!(voters(world), ids(0..2));
+}
+
+/// `journal/bugs/topic-replicas-pins-two-replicas-to-one-rack.md`
+#[test]
+fn a_change_of_the_replication_factor_does_not_pass_over_a_rack_that_is_away() {
+    let world = &mut world(6, &[]);
+    world.create_as("t", NewPartitions::Assigned(vec![ids([0, 1])])).unwrap();
+    [2, 5].into_iter().for_each(|it| maintain(world, it, true).unwrap());
+    assert_eq!(reassign(world, &[0, 1, 3]), Err(RefusalKind::InvalidAssignment));
+    assert_eq!(reassign(world, &[0, 1, 2, 3]), Ok(()));
+    assert_eq!(reassign(world, &[0, 1, 3]), Err(RefusalKind::InvalidAssignment));
+    maintain(world, 5, false).unwrap();
+    assert_eq!(reassign(world, &[0, 1, 3]), Ok(()), "this is a person's choice");
+}

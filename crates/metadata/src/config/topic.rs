@@ -86,7 +86,12 @@ impl TopicConfig {
             .iter()
             .filter(|replica| replica.reassignment_role != ReassignmentRole::Arriving)
             .count();
-        self.min_in_sync.min(copies).max(partition.lowest_min_isr())
+        self.min_in_sync_among(copies)
+    }
+
+    /// The same for any partition of so many replicas.
+    pub fn min_in_sync_among(&self, replicas: usize) -> usize {
+        self.min_in_sync.min(replicas).max(replicas.clamp(1, 2))
     }
 
     /// What a batch of another codec is turned into. `None` if batches are stored as they were sent.

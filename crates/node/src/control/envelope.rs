@@ -55,6 +55,8 @@ pub enum Letter {
     /// How far the sender has applied the metadata log.
     Index(u64),
     Inquiry(shoal_replication::Inquiry),
+    /// From cluster version 13. The controller's entry after this index does not commit, which no record could say.
+    CannotCommit(u64),
 }
 
 /// Names an admin request. The incarnation keeps a late reply from reaching a later run's client.

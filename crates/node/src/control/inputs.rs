@@ -205,6 +205,7 @@ impl ControlPlane {
                 }
             }
             Letter::AdminReply(..) => {}
+            Letter::CannotCommit(index) => self.stuck_controller = Some((from, index)),
             Letter::AskIndex => self.send(now, from, Letter::Index(self.image().index)),
             Letter::Index(index) => {
                 self.revocations.handle_index(from.id, index);

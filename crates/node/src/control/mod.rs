@@ -25,7 +25,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use shoal_api::Troubles;
 use shoal_base::{
-    BrokerId, ClusterId, Moment, Now, PeerHealth, RoundTrip, Sender, Stall, Work, earliest, mark,
+    BrokerId, ClusterId, Moment, Now, PeerHealth, RoundTrip, Sender, Stall, Version, Work, earliest, mark,
 };
 use shoal_controller::obstacle_to_raise;
 use shoal_disk::Disk;
@@ -112,6 +112,8 @@ pub struct ControlPlane {
     /// What membership and the data plane were last told.
     roster: (Vec<BrokerId>, Option<BrokerId>),
     status: QuorumStatus,
+    /// The last controller that said that its decisions do not commit, and the index at which they stand.
+    stuck_controller: Option<(Sender, u64)>,
     /// As of the last health check.
     round_trip: RoundTrip,
     complain_at: Option<Moment>,
@@ -161,6 +163,7 @@ impl ControlPlane {
             serving: false,
             roster: (Vec::new(), None),
             status: QuorumStatus::default(),
+            stuck_controller: None,
             round_trip: RoundTrip::default(),
             complain_at: None,
             next_word_of_copies: now.at,
@@ -262,6 +265,7 @@ impl ControlPlane {
         self.spread_round_trip(now.at, is_health_check_due);
         if is_health_check_due {
             self.begin_health_check(now.at);
+            self.tell_if_stuck(now.at);
             self.report_refusals(now);
             self.recall_configs(now);
             self.leave_client_list(now.at);
@@ -369,7 +373,21 @@ impl ControlPlane {
     }
 
     fn cannot_commit(&self, now: Moment) -> bool {
-        self.active_controller.as_ref().is_some_and(|it| it.cannot_commit(now))
+        let stands = |(from, index)| self.quorum.controller() == Some(from) && self.image().index == index;
+        self.active_controller
+            .as_ref()
+            .map_or(self.stuck_controller.is_some_and(stands), |it| it.cannot_commit(now))
+    }
+
+    /// The word needs no taking back: the next entry that commits ends it.
+    fn tell_if_stuck(&mut self, now: Moment) {
+        if self.active_controller.is_some() && self.cannot_commit(now) && self.image().version >= Version::V13
+        {
+            let others = self.image().brokers().filter(|it| it.is_live() && it.id() != self.me.id);
+            for to in Vec::from_iter(others.map(|it| it.registration.sender().address)) {
+                self.post(to, &Letter::CannotCommit(self.image().index));
+            }
+        }
     }
 
     fn waiting_for(&self) -> Option<String> {

@@ -17,6 +17,7 @@ mod fairness;
 mod forgetting;
 mod ledger;
 mod liveness;
+mod maintenance;
 mod objects;
 mod order;
 mod overrides;

@@ -6,6 +6,7 @@ use shoal_base::{BrokerId, LeaderEpoch, Offset, PartitionId, Versions};
 use shoal_metadata::{DiskMark, Image, LogDisk, Partition, Registration, ReplicaState};
 use tracing::info;
 
+use super::maintenance::check_leaves_stand;
 use super::room::check_moves;
 use crate::promise::broken;
 use crate::world::{Cue, World};
@@ -95,6 +96,7 @@ impl Order {
         if let Some((_, earlier)) = self.images.range(..index).next_back() {
             check_succession(earlier, image);
             check_moves(earlier, image);
+            check_leaves_stand(earlier, image);
         }
         if let Some((_, later)) = self.images.range(index..).next() {
             check_succession(image, later);

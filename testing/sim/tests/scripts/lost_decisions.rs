@@ -63,6 +63,27 @@ fn a_controller_whose_decisions_do_not_commit_is_not_ready() {
     });
 }
 
+/// `journal/bugs/healthy-while-nothing-commits.md`
+#[test]
+fn no_broker_says_healthy_or_safe_to_stop_while_nothing_commits() {
+    apart(async |sim| {
+        let [_, others @ ..] = voters::<5>(sim).await;
+        written(sim, "t", &[A, B, C]).await;
+        others.iter().for_each(|&it| sim.delay_jobs(it, JobKind::Metadata, secs(15)));
+        sim.crash(A);
+        sim.sleep(secs(8)).await;
+        let is_healthy = |it| sim.sample(it).status().health == shoal_status::Health::Healthy;
+        let is_reassuring = |it| is_healthy(it) || sim.sample(it).obstacles_to_stopping().is_empty();
+        sim.expect_throughout(secs(5), "all say so", || !sim.all_but(&[A]).into_iter().any(is_reassuring))
+            .await;
+        assert_eq!(sim.unready(B), None);
+        others.iter().for_each(|&it| sim.delay_jobs(it, JobKind::Metadata, secs(0)));
+        sim.start(A);
+        sim.settle().await;
+        assert!(sim.brokers().into_iter().all(|it| !sim.sample(it).cannot_commit));
+    });
+}
+
 fn start_all_but(sim: &Sim, late: &[BrokerId]) {
     sim.all_but(late).into_iter().for_each(|broker| sim.start(broker));
 }

@@ -52,6 +52,10 @@ impl Api {
         self.call(Method::GET, path, "application/json", String::new())
     }
 
+    pub fn stateful_set(&self, name: &str) -> Result<Value> {
+        self.get(&format!("/apis/apps/v1/namespaces/{}/statefulsets/{name}", self.namespace))
+    }
+
     pub fn post(&self, path: &str, object: &Value) -> Result<()> {
         self.call(Method::POST, path, "application/json", object.to_string()).map(drop)
     }

@@ -19,6 +19,7 @@ pub struct Broker {
     pub is_ready: bool,
     pub is_terminating: bool,
     pub is_outdated: bool,
+    pub revision: String,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -63,7 +64,17 @@ pub fn verdict(broker: &Broker, all: &[Broker]) -> Verdict {
 pub fn next_to_replace(all: &[Broker]) -> Option<&Broker> {
     let is_at_work = |it: &Broker| it.is_ready && it.answer == Answer::CanStop { in_maintenance: false };
     let outdated = all.iter().filter(|it| it.is_outdated && !it.is_terminating);
-    outdated.filter(|it| verdict(it, all).reason().is_none()).max_by_key(|it| (!is_at_work(it), it.id))
+    let free = outdated.filter(|it| verdict(it, all).reason().is_none() && !has_the_better_revision(it, all));
+    free.max_by_key(|it| (!is_at_work(it), it.id))
+}
+
+/// While a pod of the newest revision is not ready, that revision may be broken. A pod is then given it only if it runs
+/// somewhere, and the pod's own runs nowhere else: after a rollback, the good pods may be waiting for the broken one.
+fn has_the_better_revision(broker: &Broker, all: &[Broker]) -> bool {
+    let others = || all.iter().filter(|it| it.id != broker.id);
+    let running = || others().filter(|it| it.answer != Answer::Down && !it.is_terminating);
+    let is_in_doubt = others().any(|it| it.is_terminating || !it.is_outdated && !it.is_ready);
+    is_in_doubt && (running().any(|it| it.revision == broker.revision) || running().all(|it| it.is_outdated))
 }
 
 #[cfg(test)]
@@ -82,6 +93,7 @@ mod tests {
             is_ready: !words.contains("unready") && !words.contains("down"),
             is_terminating: words.contains("terminating"),
             is_outdated: words.contains("old"),
+            revision: words.contains("old").to_string(),
         }));
         ([0, 1, 2].map(|id| verdict(&all[id], &all).label()), next_to_replace(&all).map(|it| it.id))
     }
@@ -105,6 +117,23 @@ mod tests {
         assert_eq!(decide(["old down", "old needed", "old"]), (["yes", "no", "yes"], Some(0)));
     }
 
+    /// `journal/bugs/broken-upgrade-spreads-to-a-broker-that-crashes.md`
+    #[test]
+    fn an_upgrade_that_has_stopped_at_a_pod_spreads_to_no_other() {
+        for first in ["down", "unready", "old terminating"] {
+            assert_eq!(decide(["old needed unready", "old down", first]).1, None);
+            assert_eq!(decide(["old", "old maintenance", first]).1, None);
+        }
+        assert_eq!(decide(["old down", "old down", "down"]).1, None);
+    }
+
+    #[test]
+    fn a_rollback_replaces_broken_pods_although_the_good_ones_have_no_quorum() {
+        assert_eq!(decide(["needed unready", "down", "old down"]).1, Some(2));
+        assert_eq!(decide(["needed unready", "old down", "old down"]).1, Some(2));
+        assert_eq!(decide(["old down", "old down", "old down"]).1, Some(2));
+    }
+
     #[test]
     fn two_unready_brokers_are_not_both_let_go() {
         assert_eq!(decide(["old unready", "old unready", "old"]), (["no"; 3], None));
@@ -113,7 +142,7 @@ mod tests {
     #[test]
     fn maintenance_frees_one_pod_unless_another_is_just_stopping() {
         let expected = (["maintenance", "no", "no"], Some(0));
-        assert_eq!(decide(["old maintenance", "old needed", "needed unready"]), expected);
+        assert_eq!(decide(["old maintenance", "old needed", "old needed unready"]), expected);
         assert_eq!(decide(["old maintenance", "terminating", ""]), (["no", "yes", "no"], None));
     }
 }

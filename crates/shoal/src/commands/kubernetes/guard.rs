@@ -73,8 +73,7 @@ struct Guard {
 
 impl Guard {
     fn turn(&self) -> Result<()> {
-        let (namespace, name) = (&self.api.namespace, &self.args.stateful_set);
-        let set = self.api.get(&format!("/apis/apps/v1/namespaces/{namespace}/statefulsets/{name}"))?;
+        let (namespace, set) = (&self.api.namespace, self.api.stateful_set(&self.args.stateful_set)?);
         let labels = set["spec"]["selector"]["matchLabels"].as_object().into_iter().flatten();
         let selector = Vec::from_iter(labels.map(|(key, value)| format!("{key}={}", text(value)))).join(",");
         let path = format!("/api/v1/namespaces/{namespace}/pods");
@@ -156,6 +155,7 @@ impl Guard {
                 is_outdated: metadata["labels"]["controller-revision-hash"]
                     != set["status"]["updateRevision"]
                     && set["status"]["observedGeneration"] == set["metadata"]["generation"],
+                revision: metadata["labels"]["controller-revision-hash"].to_string(),
             })
         };
         pods.iter().zip(answers).map(broker).collect()

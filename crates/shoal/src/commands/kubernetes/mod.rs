@@ -8,9 +8,9 @@ mod guard;
 use std::fs;
 use std::path::PathBuf;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 
-use self::api::Api;
+use self::api::{Api, is_not_found};
 use crate::print;
 
 #[derive(clap::Args)]
@@ -35,11 +35,21 @@ enum Action {
     },
     /// Found the cluster once, label each pod with whether it can stop, and replace outdated pods one at a time
     Guard(guard::Args),
+    /// Fail if a rollback to so many brokers would stop any
+    CheckRollback {
+        /// The brokers' StatefulSet, in this pod's namespace
+        #[arg(long, value_name = "NAME")]
+        stateful_set: String,
+        /// How many brokers the rollback leaves
+        #[arg(long, value_name = "COUNT")]
+        brokers: u64,
+    },
 }
 
 pub fn run(Args { action }: Args) -> Result<()> {
     match action {
         Action::Guard(args) => guard::run(args),
+        Action::CheckRollback { stateful_set, brokers } => check_rollback(&stateful_set, brokers),
         Action::Rack { node, label, to } => {
             let found = Api::of_this_pod()?.get(&format!("/api/v1/nodes/{node}"))?;
             let rack = found["metadata"]["labels"][&label].as_str().filter(|it| !it.is_empty());
@@ -51,4 +61,17 @@ pub fn run(Args { action }: Args) -> Result<()> {
             print::line(format!("The rack is {rack}."))
         }
     }
+}
+
+/// The StatefulSet's controller asks no budget, and a rollback renders no template, so this is the only check that it meets.
+fn check_rollback(name: &str, brokers: u64) -> Result<()> {
+    let present = match Api::of_this_pod()?.stateful_set(name) {
+        Err(error) if is_not_found(&error) => 0,
+        set => set?["spec"]["replicas"].as_u64().context("the StatefulSet has no count of replicas")?,
+    };
+    ensure!(
+        present <= brokers,
+        "this rollback would leave {brokers} of {present} brokers: `shoal drain` the ids from {brokers} on, and go back with `helm upgrade`, listing them in `drained`"
+    );
+    print::line("This rollback stops no broker for good.")
 }

@@ -55,8 +55,9 @@ struct Manner {
 
 struct Host {
     rack: String,
-    takes_more: bool,
+    /// And not in maintenance.
     is_up: bool,
+    is_draining: bool,
     replicas: usize,
 }
 
@@ -170,14 +171,15 @@ async fn hosts(client: &Client) -> Result<Hosts> {
     let status: Status = client.ask(&Question::Status).await?;
     ensure!(status.is_current(), "there is no controller; see `shoal status`");
     let hosts = status.brokers.into_iter().map(|it| {
-        let is_up = matches!(it.state, ShownState::Up | ShownState::CatchingUp) && !it.draining;
-        (it.id, Host { rack: it.rack, takes_more: is_up && !it.in_maintenance, is_up, replicas: it.copies })
+        let is_up = matches!(it.state, ShownState::Up | ShownState::CatchingUp) && !it.in_maintenance;
+        (it.id, Host { rack: it.rack, is_up, is_draining: it.draining, replicas: it.copies })
     });
     Ok(hosts.collect())
 }
 
-/// Adds in the rack that has fewest, and takes from a broker that is not up or the rack that has most. Then it goes by the
-/// brokers' numbers of replicas. A preferred leader that is up stays.
+/// Adds in the rack that has fewest, and takes from a broker that is draining, or else from the rack that has most. A rack that is
+/// away counts as any other, since the replicas stay where they are put. Then it goes by which brokers are up, and by their
+/// numbers of replicas. A preferred leader that is up stays.
 fn resized(present: &Assignment, factor: usize, hosts: &mut Hosts) -> Result<Assignment> {
     let mut wanted = present.clone();
     for ids in wanted.values_mut() {
@@ -185,16 +187,20 @@ fn resized(present: &Assignment, factor: usize, hosts: &mut Hosts) -> Result<Ass
         while ids.len() != factor {
             let mates = |host: &Host| ids.iter().filter(|id| hosts[id].rack == host.rack).count();
             if ids.len() < factor {
-                let free = hosts.iter().filter(|(id, host)| host.takes_more && !ids.contains(id));
-                let best = free.min_by_key(|(_, host)| (mates(host), host.replicas)).map(|(&id, _)| id);
-                let best =
+                let free = hosts.iter().filter(|(id, host)| !host.is_draining && !ids.contains(id));
+                let best = free.min_by_key(|(_, host)| (mates(host), !host.is_up, host.replicas));
+                let (&best, Host { rack, is_up, .. }) =
                     best.with_context(|| format!("too few brokers are in service for {factor} replicas"))?;
+                ensure!(
+                    *is_up,
+                    "a replica belongs in rack {rack}, where no further broker is in service; wait for broker {best}, or drain it"
+                );
                 hosts.entry(best).and_modify(|it| it.replicas += 1);
                 ids.push(best);
             } else {
                 let merit = |&at: &usize| {
                     let host = &hosts[&ids[at]];
-                    (host.is_up, at == 0, Reverse((mates(host), host.replicas)))
+                    (!host.is_draining, Reverse(mates(host)), host.is_up, at == 0, Reverse(host.replicas))
                 };
                 let worst = (0..ids.len()).min_by_key(merit).expect("there are too many");
                 hosts.entry(ids.remove(worst)).and_modify(|it| it.replicas = it.replicas.saturating_sub(1));
@@ -212,7 +218,7 @@ mod tests {
     fn resize(lists: &[&[i32]], factor: usize, down: i32) -> Result<Vec<Vec<i32>>> {
         let host = |id| {
             let replicas = lists.iter().filter(|it| it.contains(&id)).count();
-            (id, Host { rack: (id % 3).to_string(), takes_more: id != down, is_up: id != down, replicas })
+            (id, Host { rack: (id % 3).to_string(), is_up: id != down, is_draining: false, replicas })
         };
         let present = (0..).zip(lists.iter().map(|it| it.to_vec())).collect();
         Ok(resized(&present, factor, &mut (0..6).map(host).collect())?.into_values().collect())
@@ -226,9 +232,10 @@ mod tests {
     }
 
     #[test]
-    fn a_replica_that_is_down_goes_first_then_one_that_shares_a_rack_and_never_the_leader() {
+    fn a_replica_that_shares_a_rack_goes_first_then_one_that_is_down_and_never_the_leader() {
         assert_eq!(resize(&[&[0, 1, 2, 3]], 3, -1).unwrap(), [[0, 1, 2]]);
-        assert_eq!(resize(&[&[0, 1, 2, 3]], 3, 1).unwrap(), [[0, 2, 3]]);
+        assert_eq!(resize(&[&[0, 1, 2, 3]], 3, 1).unwrap(), [[0, 1, 2]]);
+        assert_eq!(resize(&[&[0, 1, 2]], 2, 1).unwrap(), [[0, 2]]);
         assert_eq!(resize(&[&[0, 1, 2]], 1, 0).unwrap(), [[1]]);
     }
 }

@@ -179,6 +179,10 @@ impl Blow {
                 self.count();
             }
         }
+        // A second operator knows nothing of the first.
+        for _ in 0..3 {
+            self.reassign().await;
+        }
         self.hold().await;
         for broker in brokers {
             _ = sim.maintain(broker, false).await;
