@@ -115,12 +115,14 @@ pub(crate) fn refuse_internal(topic: &Topic) -> Result<(), Failure> {
 pub(crate) fn refuse_mirrored(topic: &Topic) -> Result<(), Failure> {
     const CLOSED: &str =
         "This topic has moved to another cluster, and takes no writes until `shoal mirror reopen`.";
-    const MIRRORED: &str =
-        "This topic is mirrored from another cluster, and takes no writes until `shoal mirror promote`.";
     if topic.is_closed {
         return Err(Failure::new(ErrorCode::PolicyViolation, CLOSED));
     }
-    if topic.is_mirrored() { Err(Failure::new(ErrorCode::PolicyViolation, MIRRORED)) } else { Ok(()) }
+    if topic.is_mirrored() {
+        Err(Failure::new(ErrorCode::PolicyViolation, shoal_metadata::words::REFUSED_AS_MIRRORED))
+    } else {
+        Ok(())
+    }
 }
 
 pub(crate) fn to_wire(brokers: impl Iterator<Item = BrokerId>) -> Vec<messages::BrokerId> {

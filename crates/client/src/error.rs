@@ -3,6 +3,7 @@
 use std::io;
 
 use kafka_protocol::ResponseError;
+use kafka_protocol::messages::ApiKey;
 
 pub type Result<T> = std::result::Result<T, Error>;
 
@@ -20,7 +21,7 @@ pub enum Error {
     TimedOut,
     #[error("no broker is known to take this request")]
     NoRoute,
-    #[error("the broker speaks no version of API {0} that this client does")]
+    #[error("the broker lacks the request {}, so it is too old for this, or its cluster version is", api_name(*.0))]
     Unsupported(i16),
     #[error("a message does not follow the Kafka protocol ({0:#})")]
     Protocol(anyhow::Error),
@@ -30,6 +31,10 @@ pub enum Error {
     Refused { code: ResponseError, message: Option<String> },
     #[error("an attempt got no clear answer and may have taken effect, so look before you try again: {0}")]
     Unsure(Box<Error>),
+}
+
+fn api_name(key: i16) -> String {
+    ApiKey::try_from(key).map_or_else(|()| key.to_string(), |name| format!("{name:?}"))
 }
 
 impl Error {

@@ -9,6 +9,7 @@ use shoal_base::{Offset, PartitionId, Retention};
 use crate::{Event, Image, Record, Topic};
 
 const LOSSES_KEPT: usize = 100;
+const LOCAL_BYTES_WHILE_FILLING: u64 = 32 << 20;
 /// Ends each alarm about lost decisions. The words are the mark, so that every cluster version can store it: never change them.
 const HOLDS_EXPIRY: &str =
     "; nothing expires or is compacted until this is acknowledged, so check retention first";
@@ -145,7 +146,15 @@ impl Image {
 
     /// What its replicas may drop from their own disks now.
     pub fn local_retention_of(&self, topic: &Topic) -> Retention {
-        topic.config.local_part_of(self.retention_of(topic))
+        topic.config.local_part_of(self.retention_of(topic), self.local_bytes_while_filling(topic))
+    }
+
+    /// For each partition of a tiered copy that has yet to reach its first cut. Records age from their arrival, and a restore
+    /// or a new mirror brings weeks of them within hours, so `local.retention.ms` bounds nothing then.
+    pub fn local_bytes_while_filling(&self, topic: &Topic) -> Option<u64> {
+        let tiering = topic.config.tiering;
+        let is_filling = || self.copies.state(topic.uuid).is_none_or(|it| self.copies.cut_of(it).is_none());
+        (topic.is_mirrored() && tiering.trims_by_age() && is_filling()).then_some(LOCAL_BYTES_WHILE_FILLING)
     }
 
     /// The offsets that a replica of this partition has reported as lost.

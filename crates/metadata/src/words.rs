@@ -3,6 +3,8 @@
 use shoal_base::{BrokerId, PartitionId};
 
 use crate::Image;
+pub const REFUSED_AS_MIRRORED: &str =
+    "This topic is mirrored from another cluster, and takes no writes until `shoal mirror promote`.";
 
 /// "13,333".
 pub fn number(n: usize) -> String {

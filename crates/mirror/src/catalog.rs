@@ -100,7 +100,7 @@ pub fn promotions(copies: &BTreeMap<String, MirroredTopic>) -> Promotions {
 
 /// The backup that it came from. A restore of release 0.3.0 did not note that.
 pub fn backup_of(copy: &MirroredTopic) -> Option<&str> {
-    Some(copy.mirror.source.rsplit_once('/')?.1.split_once('@')?.1)
+    copy.mirror.backup()
 }
 
 /// How long a tombstone outlives the values that it deletes, in a topic of these configs. `None` unless it is compacted.
@@ -228,8 +228,7 @@ impl Selection {
         place: &str,
         topics: impl Iterator<Item = &'a String> + Clone,
     ) -> anyhow::Result<()> {
-        let is_lacking = |name: &&String| !topics.clone().any(|it| CutScope::fits(name, it));
-        match self.included.iter().filter(|name| self.has(name.trim())).find(is_lacking) {
+        match self.names_without(topics).next() {
             Some(name) => {
                 anyhow::bail!(
                     "{place} has no topic {name:?}; a topic is named in full, or by a prefix and *, and a dot is only a dot"
@@ -237,6 +236,15 @@ impl Selection {
             }
             None => Ok(()),
         }
+    }
+
+    /// Its names and prefixes that none of these topics has.
+    pub(crate) fn names_without<'a>(
+        &self,
+        topics: impl Iterator<Item = &'a String> + Clone,
+    ) -> impl Iterator<Item = &String> {
+        let is_lacking = move |name: &&String| !topics.clone().any(|it| CutScope::fits(name, it));
+        self.included.iter().filter(|name| self.has(name.trim())).filter(is_lacking)
     }
 }
 

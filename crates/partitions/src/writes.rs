@@ -254,7 +254,20 @@ fn is_producer_unknown(replicas: &Replicas, id: PartitionId, batch: Sequence) ->
 
 fn is_producer_forgotten(now: Now, replicas: &Replicas, id: PartitionId, batch: Sequence) -> bool {
     let unix_ms = replicas.timekeeper().time(now).unix_ms;
-    replicas.leading(id).is_ok_and(|leading| leading.log.may_have_forgotten(batch, unix_ms))
+    // A restored log knows a producer only as far as it had got at the backup.
+    let is_past_its_backup = |log: &Log| {
+        let restored = replicas
+            .image()
+            .topic(id.topic)
+            .and_then(|it| it.mirror.as_ref())
+            .filter(|it| it.backup().is_some());
+        restored.is_some_and(|it| {
+            is_out_of_order(replicas, id, batch) && log.is_ahead_since(batch, it.first_epoch)
+        })
+    };
+    replicas
+        .leading(id)
+        .is_ok_and(|it| it.log.may_have_forgotten(batch, unix_ms) || is_past_its_backup(it.log))
 }
 
 /// A hint that some writes will soon be sent. In one pass their cache misses overlap.

@@ -27,6 +27,10 @@ pub enum Error {
         "every broker in --join rejected this one; set SHOAL_CLUSTER_SECRET to the secret that they have"
     )]
     WrongSecret,
+    #[error(
+        "SHOAL_CLUSTER_SECRET is too easy to guess for a new cluster, which needs 16 varied characters; make one with `openssl rand -hex 16`"
+    )]
+    WeakSecret,
     #[error("{0}")]
     OAuth(String),
     #[error(

@@ -124,6 +124,7 @@ pub fn run(mut config: Config, observe: impl FnOnce(Probe) -> io::Result<()>) ->
         seed: clock::random(),
         deciders: config.deciders.count(),
     };
+    let would_found = config.join.is_empty();
     let join = JoinNames::resolve(config.join, peer_address, peer_port.tcp.address.port(), || {
         ControlPlane::recover(&node, &*metadata, clock::now()).is_ok_and(|plane| plane.cluster().is_some())
     });
@@ -135,6 +136,7 @@ pub fn run(mut config: Config, observe: impl FnOnce(Probe) -> io::Result<()>) ->
     let probe =
         Probe { control: reactor.mailbox(), policy: node.policy.clone(), most_agents: open_files.agents() };
     let me = node.registration.sender();
+    let has_weak_secret = config.secret.as_ref().is_some_and(Secret::is_weak);
     let secret = config.secret.unwrap_or_else(|| Secret::new(b""));
     let reception = Reception::new(clock::moment(), me.address, &node.join).with_openness(openness);
     let peers = Peers::listen(
@@ -157,6 +159,9 @@ pub fn run(mut config: Config, observe: impl FnOnce(Probe) -> io::Result<()>) ->
             why => Error::Fatal(why.to_string()),
         })
     })?;
+    if has_weak_secret && would_found && plane.cluster().is_none() {
+        return Err(Error::WeakSecret);
+    }
     if join.has_names() {
         plane.handle(clock::now(), ControlInput::JoinList(join.list()));
         join.watch(reactor.mailbox()).map_err(Error::System)?;

@@ -91,7 +91,7 @@ impl Connect {
                 Err((address, Error::Disconnected(_))) => {
                     bail!("{address} hung up; `shoal status` may say why")
                 }
-                Err((address, error)) => return Err(unreachable(address, error)),
+                Err((address, error)) => return Err(unreachable(client.config(), address, error)),
             };
             let anonymous = is_anonymous.then_some(connection);
             ensure!(
@@ -202,8 +202,15 @@ fn advise(error: anyhow::Error) -> anyhow::Error {
     }
 }
 
-pub fn unreachable(address: &str, error: Error) -> anyhow::Error {
+/// For when no bootstrap broker has answered. The `error` is that of one of them.
+pub fn unreachable(config: &Config, address: &str, error: Error) -> anyhow::Error {
     match error {
+        Error::Unreachable { .. } if config.bootstrap.len() > 1 => {
+            anyhow!(
+                "none of {} answers: {error}; name a running broker with --bootstrap",
+                config.bootstrap.join(", ")
+            )
+        }
         Error::Unreachable { .. } => {
             anyhow!("{error}; name a running broker with --bootstrap, or start a cluster with `shoal up`")
         }

@@ -54,6 +54,8 @@ pub fn verdict(from: Viewpoint<'_>, partitions: Counts, brokers: &[BrokerStatus]
         (Health::Degraded, "Every partition takes writes, but floating addresses may not move.".to_owned())
     } else if cramped_logs(from.image).next().is_some() {
         (Health::Degraded, "Every partition takes writes, but compaction lacks room.".to_owned())
+    } else if !unheard(from.image).is_empty() {
+        (Health::Degraded, "Every partition takes writes, but nothing expires or is compacted.".to_owned())
     } else if !from.without_udp.is_empty() {
         (Health::Degraded, "Every partition takes writes, but UDP is blocked between brokers.".to_owned())
     } else {
@@ -65,6 +67,11 @@ pub fn verdict(from: Viewpoint<'_>, partitions: Counts, brokers: &[BrokerStatus]
 fn undemoted_stall(from: Viewpoint<'_>) -> Option<Stall> {
     let is_demoted = matches!(from.image.broker_state(from.me), Some(BrokerState::Demoted(_)));
     from.stall.filter(|stall| stall.is_serious() && !is_demoted)
+}
+
+/// Those that are down, and have not said since a blackout whether they know of lost decisions.
+fn unheard(image: &Image) -> Vec<BrokerId> {
+    image.unheard().iter().copied().filter(|&it| !image.is_live(it)).collect()
 }
 
 fn cramped_logs(image: &Image) -> impl Iterator<Item = String> {
@@ -167,7 +174,7 @@ pub fn list(from: Viewpoint<'_>, partitions: Counts, brokers: &[BrokerStatus]) -
             "Disks fill meanwhile. Check each topic's retention and cleanup.policy, and `shoal settings`; then run `shoal losses acknowledge`.",
         );
     }
-    let unheard = Vec::from_iter(from.image.unheard().iter().copied().filter(|&it| !from.image.is_live(it)));
+    let unheard = unheard(from.image);
     if !unheard.is_empty() && !losses.are_settings_in_doubt() && partitions.offline == 0 {
         let ids = Vec::from_iter(unheard.iter().map(BrokerId::to_string)).join(" ");
         found(

@@ -248,7 +248,7 @@ impl Tiering {
         self.is_stirred |= lane != Lane::Reads || outcome.is_err() || self.trouble.is_some();
         match lane {
             Lane::Reads => self.reads.handle_done(now.at, number, outcome.ok()),
-            Lane::Upkeep => self.upkeep.handle_done(now.at, outcome.ok(), held),
+            Lane::Upkeep => self.upkeep.handle_done(now.at, image, outcome.ok(), held),
             Lane::OwnershipRecords => self.sharing.handle_done(now.at, outcome.ok()),
             Lane::Timelines => self.timelines.handle_done(now.at, image, number, outcome),
             Lane::Sweeps => self.leading.handle_listing(now, number, outcome.ok(), held, store),

@@ -18,6 +18,8 @@ pub const MOST_JOBS: usize = 1;
 /// A leader that has missed a topic's deletion may still be uploading, so the folder is emptied again after so long.
 pub const SECOND_PASS_S: Threshold<u64> =
     threshold!("tier: seconds until a deleted topic is emptied again", 600, 20);
+/// Until then it is also emptied three times within each `erasure.deadline.ms`, but with at least this in between.
+const SHORTEST_REST: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Upkeep {
@@ -39,7 +41,11 @@ pub struct Upkeep {
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Pass {
     First,
-    Second(Moment),
+    /// The first that is due from `last_from` on is the last.
+    Later {
+        at: Moment,
+        last_from: Moment,
+    },
     /// A pass has left objects.
     Held,
     Over,
@@ -75,7 +81,7 @@ impl Upkeep {
         if !lanes.has_room(now, Lane::Upkeep, MOST_JOBS) {
             return;
         }
-        let is_due = |pass| pass == Pass::First || matches!(pass, Pass::Second(at) if at <= now);
+        let is_due = |pass| pass == Pass::First || matches!(pass, Pass::Later { at, .. } if at <= now);
         let due = || self.emptying.iter().filter(|&(_, &pass)| is_due(pass)).map(|(&uuid, _)| uuid);
         // A topic whose objects cannot be deleted holds up no other.
         let has_turn = |uuid: &Uuid| {
@@ -98,7 +104,7 @@ impl Upkeep {
         }
     }
 
-    pub fn handle_done(&mut self, now: Moment, outcome: Option<Outcome>, held: Option<u64>) {
+    pub fn handle_done(&mut self, now: Moment, image: &Image, outcome: Option<Outcome>, held: Option<u64>) {
         let task = self.under_way.take().expect("the lane has one job");
         if let (Task::Empty(uuid), Some(generation)) = (&task, held) {
             self.held.entry(*uuid).or_insert(generation);
@@ -110,10 +116,15 @@ impl Upkeep {
             (Task::Marker(store), Some(_)) => self.found = Some(store),
             (Task::Empty(uuid), Some(Outcome::Finished)) => {
                 mark!("tier: a deleted topic's objects are deleted");
-                let second = Pass::Second(now + Duration::from_secs(SECOND_PASS_S.get()));
-                self.emptying
-                    .entry(uuid)
-                    .and_modify(|it| *it = if *it == Pass::First { second } else { Pass::Over });
+                let next = now + (image.settings().erasure_deadline / 3).max(SHORTEST_REST);
+                let later = |last_from| Pass::Later { at: next.min(last_from), last_from };
+                self.emptying.entry(uuid).and_modify(|pass| {
+                    *pass = match *pass {
+                        Pass::First => later(now + Duration::from_secs(SECOND_PASS_S.get())),
+                        Pass::Later { at, last_from } if at < last_from => later(last_from),
+                        _ => Pass::Over,
+                    }
+                });
             }
             (Task::Empty(uuid), Some(Outcome::Emptied(part))) => self.emptied = Some((uuid, Some(part))),
             (Task::Empty(uuid), None) => self.emptied = Some((uuid, None)),
@@ -134,8 +145,10 @@ impl Upkeep {
     }
 
     pub fn deadline(&self, now: Moment) -> Option<Moment> {
-        let second_passes =
-            self.emptying.values().filter_map(|it| if let Pass::Second(at) = *it { Some(at) } else { None });
-        second_passes.filter(|&at| now < at).min()
+        let later_passes = self
+            .emptying
+            .values()
+            .filter_map(|it| if let Pass::Later { at, .. } = *it { Some(at) } else { None });
+        later_passes.filter(|&at| now < at).min()
     }
 }

@@ -5,7 +5,7 @@ from support.rig import FAULT, case
 from support.sites import two_sites
 
 
-@case(fails="the backups end with")
+@case(ci=True)
 def deleted_named_topic_stops_the_backup_after_next(cluster):
     """One of two named topics is deleted, and the same command runs three more times. The control chooses them by a prefix."""
     source, _ = two_sites(cluster, "app-old", "app-new")

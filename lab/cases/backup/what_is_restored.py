@@ -40,7 +40,7 @@ def backup_prunes_the_last_copy_of_given_up_records(cluster):
         return f"the last copy of the record is gone, after a backup that ended with {done.returncode}: {said(done)}"
 
 
-@case(fails="fills the disk")
+@case
 def restore_of_a_tiered_topic_fills_the_disks(cluster):
     """N75, M7. A topic has 240 MB in the store, on a disk of 200 MB, and keeps two hours locally. In the control it keeps a second."""
     small_disks(cluster, 1, 200), (objects := cluster.folder / "store").mkdir()
@@ -103,7 +103,7 @@ def restore_cannot_go_on_beside_a_topic_that_it_let_be_made(cluster):
         return f"the restore cannot be run again, and t takes no writes: {again.stderr.strip().splitlines()[-1]}"
 
 
-@case(fails="fails for good")
+@case
 def restore_ends_a_quiet_idempotent_producer(cluster):
     """M7, P59. A producer of librdkafka writes before and after the backup, and is silent while its topic is deleted and restored.
     In the control the topic is made again, empty."""

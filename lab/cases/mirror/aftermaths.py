@@ -10,7 +10,7 @@ from support.sites import await_cut, last_warning, sites_with_logins, two_sites
 from support.standbys import mirror, take_over
 
 
-@case(fails="still logs in")
+@case
 def user_that_is_deleted_amid_a_drill_stays_at_the_standby(cluster):
     """The source deletes one user and changes another's password amid the guide's drill. In the control the drill has ended."""
     source, standby = sites_with_logins(cluster, "orders", "billing")

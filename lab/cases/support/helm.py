@@ -68,6 +68,9 @@ def decoded(body):
 class Handler(BaseHTTPRequestHandler):
     def answer(self):
         objects, path = self.server.objects, self.path.split("?")[0]
+        if path == "/openapi/v2":
+            # Helm validates hooks whatever it is told. No bytes are a message of Protobuf without any schema.
+            return self.send_response(200), self.send_header("content-length", 0), self.end_headers()
         body = decoded(self.rfile.read(int(self.headers.get("content-length", 0))))
         if self.command == "POST":
             path += "/" + body["metadata"]["name"]

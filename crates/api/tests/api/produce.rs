@@ -3,7 +3,7 @@ use shoal_kafka_codec::ErrorCode;
 use shoal_kafka_codec::messages::{
     ApiVersionsRequest, InitProducerIdRequest, ProduceRequest, ProduceResponse,
 };
-use shoal_metadata::{Operation, Record, Registration, ResourceKind, Settings};
+use shoal_metadata::{Mirror, Operation, Record, Registration, ResourceKind, Settings};
 use shoal_records::Codec;
 
 use crate::cluster::{Client, Cluster, TOPIC, partition, registration};
@@ -365,4 +365,29 @@ fn a_forgotten_producer_goes_on_only_from_its_earliest_batch() {
         outcomes(&cluster.call(client, 9, &produce(&[(0, &batch)])))[0].0
     };
     assert_eq!([2, 1, 2, 1, 2].map(write), [RETRY, RETRY, RETRY, 0, 0]);
+}
+
+/// `journal/bugs/restore-ends-a-quiet-idempotent-producer.md`
+#[test]
+fn a_producer_that_has_got_past_its_backup_goes_on_in_the_restored_topic_from_its_earliest_batch() {
+    let mut cluster = Cluster::new(1).upgraded();
+    let client = cluster.connect(0);
+    assert_eq!([0, 1].map(|number| write_numbered(&mut cluster, client, number)), [(0, 0), (0, 1)]);
+    let mut renewed = cluster.image.partition(partition(0)).unwrap().clone();
+    (renewed.epoch, renewed.version) = (renewed.epoch.next(), renewed.version + 1);
+    let mirror =
+        Mirror { source: "cluster/topic@1-backup".into(), first_epoch: renewed.epoch, is_promoted: true };
+    cluster.commit([
+        Record::TopicMirrored(partition(0).topic, mirror.into()),
+        Record::PartitionChanged(partition(0), renewed),
+    ]);
+    let gap = (ErrorCode::RequestTimedOut.code(), -1);
+    assert_eq!([5, 6].map(|number| write_numbered(&mut cluster, client, number)), [gap, gap]);
+    cluster.wait(1000);
+    assert_eq!([6, 5, 6].map(|number| write_numbered(&mut cluster, client, number)), [gap, (0, 2), (0, 3)]);
+    assert_eq!(
+        [8, 8].map(|number| write_numbered(&mut cluster, client, number)),
+        [gap, gap],
+        "a later gap is one"
+    );
 }

@@ -22,6 +22,12 @@ pub struct TieringConfig {
     pub(super) local_bytes: Option<u64>,
 }
 
+impl TieringConfig {
+    pub(crate) fn trims_by_age(self) -> bool {
+        self.is_enabled && !self.is_paused && self.local_ms.is_some()
+    }
+}
+
 /// Kafka writes "the same as the topic's own" as -2. No local copy outlasts that, so "no limit" comes to the same.
 pub(super) fn local_limit(value: &str) -> Parsed<Option<u64>> {
     match value {
@@ -31,16 +37,13 @@ pub(super) fn local_limit(value: &str) -> Parsed<Option<u64>> {
 }
 
 impl TopicConfig {
-    /// What the replicas keep on their own disks.
-    pub fn local_retention(&self) -> Retention {
-        self.local_part_of(self.retention)
-    }
-
-    pub(crate) fn local_part_of(&self, total: Retention) -> Retention {
+    /// What the replicas keep on their own disks. `most_bytes` is a further limit on that.
+    pub fn local_part_of(&self, total: Retention, most_bytes: Option<u64>) -> Retention {
         let TieringConfig { is_enabled, local_ms, local_bytes, .. } = self.tiering;
         if !is_enabled {
             return total;
         }
+        let local_bytes = local_bytes.into_iter().chain(most_bytes).min();
         let local_age = local_ms.map(Duration::from_millis);
         let segment_age = local_age.map(|age| (age / SEGMENTS_IN_A_LIMIT).max(SHORTEST_SEGMENT));
         let segment_bytes = local_bytes.map(|it| (it / u64::from(SEGMENTS_IN_A_LIMIT)).max(SMALLEST_SEGMENT));

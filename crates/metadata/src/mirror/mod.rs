@@ -55,6 +55,11 @@ impl Mirror {
     /// In one request, all of which a data thread appends in one go.
     pub const MOST_BATCHES: usize = 4096;
 
+    /// The name of the backup that it was restored from. A restore of release 0.3.0 did not note that.
+    pub fn backup(&self) -> Option<&str> {
+        Some(self.source.rsplit_once('/')?.1.split_once('@')?.1)
+    }
+
     /// The id of the cluster in a [`source`](Self::source).
     pub fn cluster_in(source: &str) -> &str {
         source.split('/').next().unwrap_or_default()

@@ -55,6 +55,9 @@ pub struct Manifest {
     /// The topics that may keep overdue records for a group, as a standby's do, even after a forced promotion.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub holding: BTreeSet<String>,
+    /// For each name or prefix of `--topics` that no topic has any more, one that an earlier backup had.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub deleted: BTreeSet<String>,
     /// By topic, and in the order of the partitions.
     pub logs: BTreeMap<String, Vec<Log>>,
 }

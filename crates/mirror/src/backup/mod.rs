@@ -20,6 +20,7 @@ use std::time::SystemTime;
 use anyhow::{Context, Result, bail};
 use serde::Serialize;
 use shoal_base::Offset;
+use shoal_metadata::CutScope;
 
 use self::making::copy_to_a_cut;
 use self::manifest::{Log, Manifest};
@@ -140,9 +141,10 @@ impl Store {
     ) -> Result<Summary> {
         let began_unix_ms = SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as i64;
         let catalog = source.catalog(&options.selection, options.with_access).await?;
-        // A named topic of the last backup may have been deleted since, and must not be left out of --topics either.
-        let named_before = last.iter().flat_map(|last| last.logs.keys());
-        options.selection.check_names("the cluster", catalog.topics.keys().chain(named_before))?;
+        // A named topic of an earlier backup may have been deleted since, and a schedule must go on all the same.
+        let named_before = last.iter().flat_map(|last| last.logs.keys().chain(&last.deleted));
+        let ever_named = Vec::from_iter(catalog.topics.keys().chain(named_before).cloned());
+        options.selection.check_names("the cluster", ever_named.iter())?;
         source
             .idle_exclusions(&options.selection)
             .await?
@@ -201,6 +203,9 @@ impl Store {
             group.commits.retain(|topic, _| manifest.catalog.topics.contains_key(topic));
             !group.commits.is_empty()
         });
+        let lacking = options.selection.names_without(manifest.catalog.topics.keys());
+        let deleted = lacking.filter_map(|name| ever_named.iter().find(|it| CutScope::fits(name, it)));
+        manifest.deleted = deleted.cloned().collect();
         manifest.uncopied = source.uncopied_groups_if_told().await;
         // A recovery raises its alarm in the decision by which it loses anything, so this is read last.
         let alarm = source.alarm().await.context("no backup was made")?;

@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use kafka_protocol::ResponseError::InvalidConfig;
 use shoal_base::Offset;
 use shoal_client::Scope;
@@ -57,7 +57,9 @@ impl Store {
         manifest.logs.values_mut().flatten().for_each(Log::join_stage);
         manifest.catalog.backup = Some(manifest.name.clone());
         let catalog = &manifest.catalog;
-        selection.check_names("the backup", catalog.topics.keys())?;
+        selection.check_names("the backup", catalog.topics.keys()).map_err(|error| {
+            anyhow!("{error}. If it was deleted before backup {}, name an earlier one with --backup; see `shoal backup list`", manifest.name)
+        })?;
         self.check_objects(&manifest, &selection).await.context("nothing was restored")?;
 
         // The settings and rights of a cluster that may be at work are its own.

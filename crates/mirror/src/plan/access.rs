@@ -94,7 +94,6 @@ pub fn plan(seen: &Seen, source: &Access, target: &Access, in_use: &InUse, plan:
             plan.removed_acls.push(acl.clone());
         }
     }
-    plan.marks = Some(marks);
     plan.removed_acls.sort_by_key(Acl::denies);
     plan.preview.new_acls = plan.added_acls.len();
 
@@ -107,7 +106,11 @@ pub fn plan(seen: &Seen, source: &Access, target: &Access, in_use: &InUse, plan:
         plan.credentials.retain(|(other, ..)| other != user);
         plan.preview.new_users -= usize::from(!target.users.contains_key(user));
         plan.note(format!("user {user:?}"), LEFT_ALONE);
+        // They stay the source's, so that they follow it once the promoted topics are gone, as after a drill.
+        let passwords = target.users.get(user).into_iter().flatten().map(|it| Mark::of_password(user, it));
+        marks.extend(passwords.filter(|it| seen.has(it)));
     }
+    plan.marks = Some(marks);
 }
 
 /// For a source that has lost decisions. It may have forgotten any right, and any revocation.
@@ -155,4 +158,31 @@ fn is_possible(acl: &Acl) -> bool {
         && Operation::numbered(acl.operation).is_some()
         && acl.principal.strip_prefix("User:").is_some_and(|name| !name.is_empty())
         && Rule::is_host(&acl.host)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn with_users(users: &[(&str, u8)]) -> Access {
+        let user = |&(name, salt): &(&str, u8)| {
+            (name.to_owned(), vec![Credential::decoy(Hash::Sha256, &[salt; 32])])
+        };
+        Access { is_enforced: true, users: users.iter().map(user).collect(), ..Access::default() }
+    }
+
+    /// `journal/bugs/user-that-is-deleted-amid-a-drill-stays-at-the-standby.md`
+    #[test]
+    fn passwords_that_the_source_withdraws_amid_a_drill_go_once_that_has_ended() {
+        let (standby, source) = (with_users(&[("ann", 1), ("bob", 2)]), with_users(&[("bob", 3)]));
+        let mut seen = Seen::of(Mark::all_of(&standby));
+        let mut changed = |has_moved| {
+            let mut planned = Plan::default();
+            plan(&seen, &source, &standby, &InUse { topics: Vec::new(), has_moved }, &mut planned);
+            seen = Seen::of(planned.marks.unwrap());
+            Vec::from_iter(planned.credentials.into_iter().map(|(user, _, it)| (user, it.is_some())))
+        };
+        assert_eq!([changed(true), changed(true)], [[], []]);
+        assert_eq!(changed(false), [("bob".to_owned(), true), ("ann".to_owned(), false)]);
+    }
 }

@@ -58,6 +58,11 @@ pub struct Seen {
 }
 
 impl Seen {
+    #[cfg(test)]
+    pub fn of(copied: BTreeSet<Mark>) -> Self {
+        Self { marks: copied.into_iter().map(|it| (it, true)).collect(), ..Self::default() }
+    }
+
     pub fn all(&self) -> impl Iterator<Item = Mark> {
         self.marks.keys().cloned()
     }

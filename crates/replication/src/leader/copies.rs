@@ -16,6 +16,9 @@ impl Leader {
         writer: Writer,
     ) -> Result<(), Refusal> {
         cx.may_take(self.id, batches.iter().map(|batch| batch.len()).sum())?;
+        if self.outruns_its_uploads(cx) {
+            return Err(Refusal::DiskTrouble);
+        }
         self.begin_write(cx)?;
         if cx.log(self.id).end() != log_end {
             mark!("replication: a mirror's write does not continue the log");
@@ -28,5 +31,18 @@ impl Leader {
             self.push(cx, batch, base_offset, (at == last).then_some(writer));
         }
         Ok(())
+    }
+
+    /// A tiered copy that is being filled waits for the store, and leaves to other topics the room that moves leave.
+    fn outruns_its_uploads(&self, cx: &Context) -> bool {
+        let most = cx.image.topic(self.id.topic).and_then(|it| cx.image.local_bytes_while_filling(it));
+        most.is_some_and(|most| {
+            let log = cx.log(self.id);
+            // An open transaction holds the uploads up, and only further batches can end it.
+            let stable = log
+                .estimated_bytes_after(log.start())
+                .saturating_sub(log.estimated_bytes_after(log.last_stable()));
+            stable > 2 * most && cx.disk.store.usable_bytes() < 3 * cx.disk.room_for_writes
+        })
     }
 }

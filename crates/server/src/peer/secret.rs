@@ -1,5 +1,6 @@
 //! The cluster's secret, and the keys and tags that are made from it.
 
+use std::collections::BTreeSet;
 use std::fmt;
 
 pub const TAG_BYTES: usize = 16;
@@ -13,13 +14,23 @@ pub struct Secret {
     key: Key,
     /// While the cluster changes its secret, tags that were made with this one are right too.
     accepted: Option<Key>,
+    is_weak: bool,
 }
+
+const LEAST_BYTES: usize = 16;
+const LEAST_DIFFERENT_BYTES: usize = 6;
 
 type Key = [u8; 32];
 
 impl Secret {
     pub fn new(words: &[u8]) -> Self {
-        Self { key: blake3::derive_key("shoal 2027-01 cluster secret", words), accepted: None }
+        let is_weak = words.len() < LEAST_BYTES || BTreeSet::from_iter(words).len() < LEAST_DIFFERENT_BYTES;
+        Self { key: blake3::derive_key("shoal 2027-01 cluster secret", words), accepted: None, is_weak }
+    }
+
+    /// Whoever sees one datagram can test guesses of a secret. So no cluster is founded with a weak one, though one that has it runs on.
+    pub fn is_weak(&self) -> bool {
+        self.is_weak
     }
 
     pub fn accepting(self, other: Option<Self>) -> Self {
@@ -28,13 +39,13 @@ impl Secret {
 
     /// Each of its keys alone, and first the one that it signs with.
     pub(super) fn each(&self) -> impl Iterator<Item = Self> {
-        [self.key].into_iter().chain(self.accepted).map(|key| Self { key, accepted: None })
+        [self.key].into_iter().chain(self.accepted).map(|key| Self { key, accepted: None, ..*self })
     }
 
     /// A key for one purpose, which tells nothing about this one.
     pub(super) fn derive(&self, purpose: &str, context: &[u8]) -> Self {
         let derive = |key| hash(&key, &[purpose.as_bytes(), &[0], context]);
-        Self { key: derive(self.key), accepted: self.accepted.map(derive) }
+        Self { key: derive(self.key), accepted: self.accepted.map(derive), ..*self }
     }
 
     /// Only the joined bytes count, so at most one part may vary in length.

@@ -31,7 +31,6 @@ const ACCEPTED_SECRET: &str = "SHOAL_ACCEPTED_SECRET";
 const ADMIN_PASSWORD: &str = "SHOAL_ADMIN_PASSWORD";
 /// Each with TLS has a thread and a share of the open files.
 const MOST_LISTENERS: usize = 4;
-const SHORT_SECRET_BYTES: usize = 16;
 
 #[derive(clap::Args)]
 #[command(after_help = "Set SHOAL_CLUSTER_SECRET to the same long random text on every broker. \
@@ -327,10 +326,11 @@ pub(super) fn secret() -> Option<Secret> {
 
 fn secret_in(variable: &str) -> Option<Secret> {
     let words = env::var_os(variable).filter(|words| !words.is_empty())?;
-    if words.len() < SHORT_SECRET_BYTES {
-        tracing::warn!("{variable} is short enough to guess; make one with `openssl rand -hex 16`");
+    let secret = Secret::new(words.as_encoded_bytes());
+    if secret.is_weak() {
+        tracing::warn!("{variable} is easy to guess; make one with `openssl rand -hex 16`");
     }
-    Some(Secret::new(words.as_encoded_bytes()))
+    Some(secret)
 }
 
 fn trimmed(text: &str) -> Result<String, &'static str> {

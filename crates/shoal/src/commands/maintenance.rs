@@ -52,8 +52,8 @@ pub fn run(Args { action, no_wait, connect }: Args) -> Result<()> {
         print::line(match (begins, no_wait) {
             (true, true) => format!("Broker {broker} is in maintenance. Ask `shoal status --can-stop {broker}` before you stop it."),
             (true, false) => format!("Broker {broker} can be stopped. Afterwards, run `shoal maintenance end {broker}`."),
-            (false, true) => format!("Broker {broker} has left maintenance."),
-            (false, false) => format!("Broker {broker} has left maintenance, and is in sync."),
+            (false, true) => format!("Broker {broker} is out of maintenance."),
+            (false, false) => format!("Broker {broker} is out of maintenance, and in sync."),
         })
     })
 }

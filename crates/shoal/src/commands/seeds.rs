@@ -83,6 +83,9 @@ impl Seeds {
                 Step::Refuse(why) => bail!("{why}"),
                 Step::Wait(Some(what)) => what,
                 Step::Wait(None) => format!("no broker's peer port answers at {}", absent.join(", ")),
+                Step::Tell(_, Instruction::Found(_)) if secret().is_some_and(|it| it.is_weak()) => {
+                    return Err(shoal_server::Error::WeakSecret.into());
+                }
                 Step::Tell(run, instruction) => {
                     let (_, broker) = reporters.iter().find(|it| it.0 == run).expect("it has reported");
                     // The next reports show whether it arrived.

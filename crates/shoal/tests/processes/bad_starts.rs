@@ -71,6 +71,10 @@ fn a_wrong_flag() {
 fn no_cluster_to_put_load_on() {
     let nobody = private_address(1).to_string();
     refuses(&mut shoal(&format!("bench --bootstrap {nobody}")), &[&nobody, "shoal up"]);
+    let other = private_address(2).to_string();
+    for command in ["status", "topic list"] {
+        refuses(&mut shoal(&format!("{command} --bootstrap {nobody},{other}")), &[&nobody, &other]);
+    }
 }
 
 #[test]
@@ -232,4 +236,26 @@ fn a_lone_broker_that_has_acls_and_no_longer_checks_anybody() {
     cluster.locks.environment.clear();
     cluster.revive(&[0]).unwrap();
     eventually("its refusal", || cluster.process(0).output().contains("--let-everyone-in"));
+}
+
+/// `journal/bugs/weak-secret-founds-a-cluster.md`
+#[test]
+fn a_weak_secret_founds_no_cluster_but_one_that_has_it_starts() {
+    let (folder, peer) = (Folder::new(), private_address(9093));
+    let alone = format!("broker --id 0 --listen {} --peer-listen {peer}", private_address(9092));
+    let with = |secret: &str, words: &str| {
+        let mut command = shoal(words);
+        command.env("SHOAL_CLUSTER_SECRET", secret).env("SHOAL_DATA_DIR", folder.join("data"));
+        command
+    };
+    let (seed, init) = (format!("{alone} --join {peer}"), format!("init --join {peer}"));
+    for weak in ["swordfish", "abababababababababab"] {
+        refuses(&mut with(weak, &alone), &["too easy to guess", "openssl rand"]);
+        let _seed = folder.start("weak", &mut with(weak, &seed));
+        refuses(&mut with(weak, &init), &["too easy to guess"]);
+    }
+    for secret in ["long enough to found a cluster", "swordfish"] {
+        let _seed = folder.start("seed", &mut with(secret, &seed));
+        folder.start("init", &mut with(secret, &init)).succeeds();
+    }
 }

@@ -317,6 +317,11 @@ impl Log {
         self.state.producers.may_have_forgotten(sequence, self.state.cleaning.gaps_before, unix_ms)
     }
 
+    /// Whether the batch lies ahead of its producer's last, which is from before this epoch.
+    pub fn is_ahead_since(&self, sequence: Sequence, epoch: LeaderEpoch) -> bool {
+        self.state.producers.is_ahead_since(sequence, epoch)
+    }
+
     pub fn knows_producer(&self, producer: i64) -> bool {
         self.state.producers.knows(producer)
     }

@@ -407,6 +407,13 @@ impl Producers {
         }
     }
 
+    /// Whether the batch lies ahead of its producer's last, and a leader of an earlier epoch than this one took that.
+    pub fn is_ahead_since(&self, sequence: Sequence, epoch: LeaderEpoch) -> bool {
+        let newest = self.known.get(sequence.producer).and_then(|producer| producer.sent.last());
+        newest.is_some_and(|it| it.leader_epoch < epoch && it.epoch <= sequence.epoch)
+            && !self.has_used(sequence)
+    }
+
     /// An unknown producer may begin anywhere if it has been forgotten. Whether that is its earliest batch is for the caller to find out.
     pub fn check(&self, sequence: Sequence) -> SequenceCheck {
         let next_if = |in_order| if in_order { SequenceCheck::Next } else { SequenceCheck::OutOfOrder };

@@ -252,7 +252,7 @@ impl Leading {
         }
         (led.retention, led.recorded, led.wanted) = (retention, recorded, led.wanted.merged(recorded));
         led.bad_objects.retain(|it| recorded.start < it.offsets.end);
-        led.uploads.configure(config);
+        led.uploads.configure(config, image.local_bytes_while_filling(topic));
         // A proposal that was on its way may have raised an alarm that is over.
         if led.to_report() != reported || lacks_epochs(image, id) {
             self.unrecorded.insert(id);

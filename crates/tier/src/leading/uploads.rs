@@ -120,8 +120,8 @@ impl Progress {
         self.waiting_since = Some(Moment::START);
     }
 
-    pub fn configure(&mut self, config: &TopicConfig) {
-        let local = config.local_retention();
+    pub fn configure(&mut self, config: &TopicConfig, most_local_bytes: Option<u64>) {
+        let local = config.local_part_of(config.retention, most_local_bytes);
         let wait =
             LONGEST_WAIT.min(config.retention.segment_age).min(local.max_age.unwrap_or(Duration::MAX) / 2);
         self.limits =

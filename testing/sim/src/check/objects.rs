@@ -181,7 +181,8 @@ impl Sim {
         let is_untrimmed = |partition: &TopicPartition| {
             let (image, world) = (self.image(), self.world());
             let config = &image.topic_named(&partition.topic)?.config;
-            let is_brief = config.local_retention().max_age.is_some_and(|age| age <= secs(10));
+            let is_brief =
+                config.local_part_of(config.retention, None).max_age.is_some_and(|age| age <= secs(10));
             let is_dated_right = world.checks.ledger.clocks.ever_wrong() == 0;
             drop(world);
             let holders = Vec::from_iter(self.state_of(partition)?.brokers());

@@ -428,7 +428,6 @@ fn a_deleted_topic_is_emptied_again_after_a_late_upload() {
 
 /// `journal/bugs/upload-outlasts-its-topic.md`. It takes no fault.
 #[test]
-#[should_panic(expected = "its objects go")]
 fn an_upload_that_is_under_way_goes_with_its_topic() {
     for seed in 0..100 {
         let lowered = [("tier: bytes of an object", 1)].into();

@@ -10,9 +10,9 @@ use std::pin::pin;
 use std::thread::{self, JoinHandle};
 use std::time::{SystemTime, UNIX_EPOCH};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use shoal_base::Sequence;
-use shoal_metadata::words::count;
+use shoal_metadata::words::{REFUSED_AS_MIRRORED, count};
 use tokio::sync::mpsc;
 
 use self::writer::{Round, Writer};
@@ -109,8 +109,16 @@ pub fn run(
                     Some(text) = input.lines.recv(), if next.has_room(most_bytes) => add(&mut next, text)?,
                 }
             };
-            outcome.with_context(|| {
-                format!("the first {} got through, and the next {lines} may have", count(written, "line"))
+            outcome.map_err(|error| {
+                // A mirrored topic takes nothing in any partition, and never has.
+                let fate = match written {
+                    0 if error.to_string() == REFUSED_AS_MIRRORED => "nothing was written".to_owned(),
+                    _ => format!(
+                        "the first {} got through, and the next {lines} may have",
+                        count(written, "line")
+                    ),
+                };
+                anyhow::Error::new(error).context(fate)
             })?;
             written += lines;
         }

@@ -88,7 +88,10 @@ pub async fn best_informed(client: &Client) -> Result<Status> {
     for address in client.config().bootstrap.clone() {
         let client = client.clone();
         asking.spawn(async move {
-            client.status_at(&address).await.map_err(|error| connect::unreachable(&address, error))
+            client
+                .status_at(&address)
+                .await
+                .map_err(|error| connect::unreachable(client.config(), &address, error))
         });
     }
     let mut answers = Vec::new();
