@@ -239,6 +239,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [one-rig](one-rig.md): five Python rigs on one cluster, network and codec, with their checkers apart.
 - [containers](containers.md): the Compose file and the StatefulSet, tried without a container runtime.
 - [helm-chart](helm-chart.md): the image, the guard, and a Service for each broker, tried on a real Kubernetes.
+- [operators-rules](operators-rules.md): the controller keeps a leave to stop true, and replicas spread over racks, whoever asks.
 - [safe-plans](safe-plans.md): the order and the fence by which `shoal apply` may be cut short or raced.
 - [check-of-safe-commands](check-of-safe-commands.md): an independent check of that, and of the tests that changed with cluster version 13.
 - [operator-commands](operator-commands.md): moving replicas, a cluster in a file, and Kafka's properties.

@@ -82,7 +82,7 @@ CI has no Kubernetes. The case `helm-chart` runs the rendered containers as proc
 
 ## What is left
 
-- The guard does not begin maintenance by itself, so a topic of one or two replicas stops an upgrade until someone acts. No alert says that an upgrade waits, or that the guard is away.
+- The guard does not begin maintenance by itself, so a topic of one or two replicas stops an upgrade until someone acts. `ShoalUpgradeWaits` says so. No alert says that the guard is away while no upgrade is due.
 - The guard asks every broker two questions a second, over new connections. It has not run with more than six.
 - Each outside broker needs a load balancer or a gateway. The old patch's host ports are gone.
 - A new cluster takes 35 s, nearly all of it the DNS remembering that the pods' names did not exist.

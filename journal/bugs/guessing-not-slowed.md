@@ -4,7 +4,7 @@
 
 **Feature:** security. **Title:** Weak secrets and passwords can be guessed quickly.
 
-**What is left:** Whoever sees the brokers' traffic can test guesses of the cluster's secret, with or without TLS. Make it random, with `openssl rand -hex 16`. A guesser with thousands of connections, or at an address from which its victim has logged in, still gets thousands of SCRAM guesses a second. Use long random passwords. `a_recorded_letter_confirms_no_guess_of_the_secret` is expected to fail. `login::a_scram_guesser_gains_nothing_by_more_connections` is expected to fail.
+**What is left:** Whoever sees the brokers' traffic can test guesses of the cluster's secret, with or without TLS. A new cluster refuses a short one. Make it random, with `openssl rand -hex 16`. A guesser with thousands of connections, or at an address from which its victim has logged in, still gets thousands of SCRAM guesses a second. Use long random passwords. `a_recorded_letter_confirms_no_guess_of_the_secret` is expected to fail. `login::a_scram_guesser_gains_nothing_by_more_connections` is expected to fail.
 
 **Met:** under attack.
 
@@ -43,7 +43,7 @@ A stranger at an address from which a user has logged in can tell that by the sh
 
 A broker must tell a member's first datagram from a stranger's with nothing but the secret, so each datagram tests a guess. Closing that takes a password-authenticated key exchange between every two brokers before they gossip,
 which is what [gossip avoids](../peer-authentication.md#udp). Stretching the secret would add about 17 bits, where a random one has 128, and old and new brokers could not talk. Refusing a short secret would stop clusters that
-have one at their upgrade. A broker warns of it, and it [can be changed](../../docs/guides/security.md#changing-the-secret) broker by broker. None of the three was built.
+have one at their upgrade. A broker warns of it, and it [can be changed](../../docs/guides/security.md#changing-the-secret) broker by broker. Neither of the first two was built, and [only a new cluster refuses a weak one](weak-secret-founds-a-cluster.md).
 
 No change closes it while a broker of 0.3.0 must be able to join. That broker decides from a datagram and the secret alone, so whoever has recorded one that it would take can make the same decision with a guess.
 A key exchange could therefore begin only once the cluster's version is raised, and a broker without metadata, which does not know the version, would have to be told by its operator.

@@ -1,20 +1,15 @@
 # restore-ends-a-quiet-idempotent-producer
 
-**Status:** open, no time. **Kind:** C.
-
-**Feature:** mirroring. **Title:** A restore ends the idempotent producers that were quiet meanwhile.
-
-**What is left:** An idempotent producer of librdkafka that wrote before and after a backup fails for good at its first write to the restored topic. Restart producers after a restore, too.
-
-**Met:** in one fault.
-
-**Test:** `restore-ends-a-quiet-idempotent-producer`.
+**Status:** fixed. **Kind:** C.
 
 **Found by:** an independent check of 0.5.0, the second.
 
-**How it showed.** It takes no fault. A topic is deleted and restored in a cluster in use. The producer's next write gets OUT_OF_ORDER_SEQUENCE_NUMBER, which is fatal in librdkafka, and so ends its writes to all other topics too. Nothing is confirmed wrongly.
-The same producer goes on if the topic is made again empty, or if a write of its own was refused during the restore. The guide tells the operator to restart only consumers.
+**How it showed.** It took no fault. A topic was deleted and restored in a cluster in use. A producer that had written before and after the backup got OUT_OF_ORDER_SEQUENCE_NUMBER, which is fatal in librdkafka.
 
-**The cause.** By reading, the restored batches give the log each producer's state as of the backup, and the producer's next sequence lies beyond that.
+**The cause.** The restored log knew the producer as of the backup, and its next sequence lay beyond that.
 
-**A fix to try.** At a restore's promotion, treat each known producer as one that has outlived its topic.
+**The fix.** In a restored topic, a producer whose last batch is from before the promotion counts as forgotten for batches that lie ahead of it. So it goes on from its earliest batch, once it has sent that twice. Retries of restored batches are still recognised.
+
+**The tests.** The case, and `a_producer_that_has_got_past_its_backup_goes_on_in_the_restored_topic_from_its_earliest_batch`.
+
+**The cost.** Its first write takes one retry. It is not told that its writes after the backup are gone, which the operator was.

@@ -1,18 +1,15 @@
 # upload-outlasts-its-topic
 
-**Status:** open, no time. **Kind:** E.
-
-**Feature:** tiering. **Title:** An upload can outlast its deleted topic by ten minutes.
-
-**What is left:** An object that is being uploaded as its topic is deleted can stay in the store for ten minutes, even if `erasure.deadline.ms` is shorter.
-
-**Met:** in one fault.
-
-**Test:** `an_upload_that_is_under_way_goes_with_its_topic`.
+**Status:** fixed. **Kind:** E.
 
 **Found by:** the simulator's seeds 920005530 and 920005941, at `ba9fd7fc`.
 
-**The cause.** The controller's broker empties the topic's folder at once, and does not wait for uploads that have begun. It empties the folder again after 600 s (`SECOND_PASS_S`), whatever the deadline.
-It takes no fault, only a deadline far below the default of seven days. `a_deleted_topic_is_emptied_again_after_a_late_upload` shows that the object then goes.
+**How it showed.** An object that was being uploaded as its topic was deleted stayed in the store for ten minutes, although `erasure.deadline.ms` was shorter.
 
-**A fix to try.** One more pass, after a part of the deadline.
+**The cause.** The controller's broker emptied the topic's folder at once, and again only after 600 s.
+
+**The fix.** Within those 600 s it also empties the folder three times in each deadline.
+
+**The test.** `an_upload_that_is_under_way_goes_with_its_topic`.
+
+**The cost.** None with a deadline of half an hour or more. Below that, some more listings for each deleted topic.

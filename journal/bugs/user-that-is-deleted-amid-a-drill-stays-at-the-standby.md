@@ -1,20 +1,15 @@
 # user-that-is-deleted-amid-a-drill-stays-at-the-standby
 
-**Status:** open, no time. **Kind:** D.
-
-**Feature:** mirroring. **Title:** A standby keeps the passwords that its source withdrew amid a drill.
-
-**What is left:** A user who is deleted or gets a new password at the source amid a drill keeps the old one at the standby for good, and `verify` exits with 0. After a drill, delete the users at the standby that `verify` names.
-
-**Met:** in one fault.
-
-**Test:** `user-that-is-deleted-amid-a-drill-stays-at-the-standby`.
+**Status:** fixed. **Kind:** D.
 
 **Found by:** an independent check of the fixes to mirrors and backups.
 
-**How it showed.** One topic is promoted by force, as in the guide's drill. The source deletes one user, and changes another's password. The drill's topic is deleted and copied again, and `verify` exits with 0: it calls the deleted user a foreseen difference.
-After a real promotion both read with their old passwords. Revoked ACLs do follow once the drill has ended. It breaks M2 and M9, and 0.5.0 has it too.
+**How it showed.** One topic was promoted by force, as in the guide's drill. The source deleted one user, and changed another's password. After the drill `verify` exited with 0, and after a real promotion both read with their old passwords. It broke M2 and M9, and 0.5.0 has it too.
 
-**The cause.** While a topic is promoted, `access::plan` (`mirror/src/plan/access.rs`) leaves users alone, and keeps only the marks of the source's present passwords. The old ones then pass for the standby's own. For an ACL that is left alone it keeps the mark.
+**The cause.** While a topic is promoted, `access::plan` leaves users alone, and kept only the marks of the source's present passwords. The old ones then passed for the standby's own.
 
-**A fix to try.** Keep the marks of the passwords that are left alone, too.
+**The fix.** The passwords that are left alone keep their marks, as ACLs do. Those that 0.5.0 has left behind have none, so they must be deleted by hand.
+
+**The tests.** The case, and `passwords_that_the_source_withdraws_amid_a_drill_go_once_that_has_ended`.
+
+**The cost.** None.

@@ -52,6 +52,18 @@ def broken_upgrade_spreads_to_a_broker_that_crashes(cluster):
         )
 
 
+@case(fails="no pod is replaced")
+def two_replicas_stop_the_charts_upgrade(cluster):
+    """A topic has two replicas, and nobody helps the upgrade along. In the control it has three."""
+    kubernetes = Kubernetes(cluster, objects := render(), 8)
+    kubernetes.turn(), kubernetes.start("guard", objects["Deployment", "shoal-guard"]["spec"]["template"]["spec"])
+    assert until(60, lambda: kubernetes.turn() == ["yes"] * 3)
+    assert not kubernetes.exec("shoal-0", f"topic create t --partitions 3 --replication-factor {3 - FAULT}").returncode
+    until(5, lambda: not kubernetes.turn())
+    kubernetes.revision = 2
+    return not until(40, lambda: kubernetes.turn() and kubernetes.evicted) and "no pod is replaced within 40 s"
+
+
 @case
 def helm_rollback_stops_brokers_that_were_not_drained(cluster):
     """An upgrade has raised `brokers` from 3 to 6, and is taken back with `helm rollback`. The control takes it back with `helm upgrade`."""
