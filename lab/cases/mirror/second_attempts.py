@@ -5,12 +5,14 @@ import time
 
 from confluent_kafka import Producer
 from shoal_rig.shell import until
-from support.commands import addresses, do, put_lines
+from support.commands import addresses, do, put_lines, said
+from support.groups import commit
 from support.kafka import KAFKA, start_kafka
 from support.paths import LAST_RELEASE
 from support.rig import FAULT, case
 from support.sites import OF_KAFKA, await_cut, make, two_sites
-from support.standbys import force, mirror, site, take_over, upgrade
+from support.standbys import force, mirror, site, stored_commit, take_over, upgrade
+from support.stock_clients import servers
 
 
 @case(fails="the status ends with 0")
@@ -81,3 +83,44 @@ def topic_that_was_reopened_before_the_raise_is_never_copied_again(cluster):
     if not until(20, lambda: len(target.read("t")) == 110):
         codes = [target.cli(f"mirror {it} {source}").returncode for it in ("status", "verify")]
         return f"t is not copied again, and the status, verify and a forced promotion end with {[*codes, force(target).returncode]}"
+
+
+def work_amid_a_drill(source, standby):
+    """The group g reads t and writes u, which the drill has taken. In the control the drill has ended."""
+    take_over(standby, "--topics u"), put_lines(standby, "u", ["rehearsal"])
+    FAULT or do(standby, "topic delete u --yes")
+    put_lines(source, "t", range(10, 110)), put_lines(source, "u", range(10, 110)), commit(servers(source), 110)
+    time.sleep(3)
+    assert await_cut(standby), "the mirror does not go on"
+
+
+def unless_output_is_there(copy, claim):
+    found = copy.read("u")
+    output = len(found) - found.count("rehearsal")
+    return output < 110 and f"u has {output} of 110 records and the drill's, and g is at {stored_commit(copy)}, but: {claim}"
+
+
+@case(fails="u has 10 of 110 records")
+def backup_amid_a_drill_passes_for_whole(cluster):
+    """A standby is backed up while a topic is promoted for the guide's drill, and that backup is restored."""
+    source, standby = two_sites(cluster, "t", "u")
+    mirror(addresses(source), standby)
+    assert await_cut(standby), "there is no first cut"
+    do(standby, backup := f"backup --to {cluster.folder}/backups --keep 1"), work_amid_a_drill(source, standby)
+    if (done := standby.cli(backup)).returncode:
+        return not FAULT and f"the backup fails: {said(done)}"
+    do(third := site(cluster, 3), f"restore --consumers-restarted --from {cluster.folder}/backups")
+    return unless_output_is_there(third, said(done))
+
+
+@case(fails="u has 10 of 110 records")
+def next_standby_vouches_for_the_topic_of_a_drill(cluster):
+    """A standby is mirrored on while a topic is promoted there for the guide's drill. Both sites are lost, and the third takes over."""
+    source, standby = two_sites(cluster, "t", "u")
+    mirror(addresses(source), standby)
+    assert await_cut(standby), "there is no first cut"
+    work_amid_a_drill(source, standby), mirror(addresses(standby), third := site(cluster, 3))
+    if not await_cut(third):
+        return not FAULT and "the third site gets no cut"
+    source.end(1), standby.end(2)
+    return not (done := force(third)).returncode and unless_output_is_there(third, done.stderr.split(". Groups")[0])
