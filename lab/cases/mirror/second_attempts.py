@@ -124,3 +124,18 @@ def next_standby_vouches_for_the_topic_of_a_drill(cluster):
         return not FAULT and "the third site gets no cut"
     source.end(1), standby.end(2)
     return not (done := force(third)).returncode and unless_output_is_there(third, done.stderr.split(". Groups")[0])
+
+
+@case(fails="no backup has u any more")
+def backup_after_a_drill_prunes_the_last_copy_of_its_topic(cluster):
+    """The source is lost amid a drill, whose topic is then deleted. The standby's next backup follows. The control has no drill."""
+    source, standby = two_sites(cluster, "t", "u")
+    mirror(addresses(source), standby)
+    assert await_cut(standby), "there is no first cut"
+    do(standby, backup := f"backup --to {cluster.folder}/backups --keep 1")
+    FAULT and take_over(standby, "--topics u")
+    assert await_cut(standby), "the mirror does not go on"
+    source.end(1), FAULT and do(standby, "topic delete u --yes")
+    done, third = standby.cli(backup), site(cluster, 3)
+    do(third, f"restore --consumers-restarted --from {cluster.folder}/backups")
+    return len(third.read("u")) < 10 and f"no backup has u any more, after: {said(done)}"
