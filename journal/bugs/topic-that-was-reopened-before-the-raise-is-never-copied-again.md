@@ -17,6 +17,6 @@ The operator deletes the promoted topic, since the guide says that "a reopened t
 It breaks Q36, N81 and M9. It is a regression: 0.5.0 copies the topic again.
 
 **The cause.** At Kafka only `reopen` itself notes that a move is called off, and below version 13 `call_off` does nothing. A mirror learns of closures only from a Shoal (`standing_catalog`), though `closures_at_kafka` could tell. So the deletion is recorded as `Move::Deleted`.
-By reading, a `reopen` at version 13 that fails or is interrupted once it has changed Kafka's configs does the same, since a second run notes only the topics that it opens.
+A `reopen` at version 13 that was killed once it had changed Kafka's configs did the same in one trial, although it was run again, since that notes only the topics that it opens.
 
 **A fix to try.** Let the mirror and its status ask Kafka whether a promoted topic is still closed, and note what they find.

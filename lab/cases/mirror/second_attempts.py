@@ -28,11 +28,16 @@ def drill_silences_the_alert_of_a_dead_mirror(cluster):
     done = standby.cli(f"mirror status --json --from {addresses(source)}")
     copy = next(it for it in json.loads(done.stdout) if it["name"] == "t")
     age = time.time() - copy["cut_unix_ms"] / 1000
-    return not done.returncode and f"the last cut is {age:.0f} s old, t lags by {copy['lag']}, and the status ends with 0"
+    return (
+        not done.returncode and f"the last cut is {age:.0f} s old, t lags by {copy['lag']}, and the status ends with 0"
+    )
 
 
 def unless_whole_or_refused(source, target):
-    done, counts = target.cli(f"mirror promote --from {addresses(source)}"), [len(it.read("t")) for it in (target, source)]
+    done, counts = (
+        target.cli(f"mirror promote --from {addresses(source)}"),
+        [len(it.read("t")) for it in (target, source)],
+    )
     is_wrong = not done.returncode and counts[0] < counts[1]
     return is_wrong and f"t has {counts[0]} of {counts[1]} records, but it ends with 0: {done.stdout.strip()}"
 
@@ -97,7 +102,10 @@ def work_amid_a_drill(source, standby):
 def unless_output_is_there(copy, claim):
     found = copy.read("u")
     output = len(found) - found.count("rehearsal")
-    return output < 110 and f"u has {output} of 110 records and the drill's, and g is at {stored_commit(copy)}, but: {claim}"
+    return (
+        output < 110
+        and f"u has {output} of 110 records and the drill's, and g is at {stored_commit(copy)}, but: {claim}"
+    )
 
 
 @case(fails="u has 10 of 110 records")

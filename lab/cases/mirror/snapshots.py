@@ -31,4 +31,6 @@ def mirror_vouches_for_what_a_rollback_has_taken(cluster):
     put_lines(cluster, "u", range(10)), time.sleep(30), cluster.end(1)
     if (done := force(standby)).returncode or time_of_cut(done.stderr) < returned:
         return not FAULT and "no cut has come"
-    return (found := len(standby.read("t"))) < 110 and f"t has {found} of 110 records, but: {done.stderr.split('. Groups')[0]}"
+    return (
+        found := len(standby.read("t"))
+    ) < 110 and f"t has {found} of 110 records, but: {done.stderr.split('. Groups')[0]}"
