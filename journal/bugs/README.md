@@ -3,11 +3,12 @@
 Each has a file that tells how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. A bug's kind is (A) lost data, (B) a wrong answer,
 (C) a crash or hang, (D) a security hole, or (E) another broken promise. What is left of each is under [Known issues](../../docs/known-issues.md).
 
-## Fixed (900)
+## Fixed (910)
 
 - **Lost data:** [a-seed-outvotes-a-survivor](a-seed-outvotes-a-survivor.md), [abandoned-request](abandoned-request.md),
   [another-kafka-brokers-retention-empties-the-copy](another-kafka-brokers-retention-empties-the-copy.md),
   [apply-deletes-records-that-the-file-keeps](apply-deletes-records-that-the-file-keeps.md),
+  [backup-amid-a-drill-passes-for-whole](backup-amid-a-drill-passes-for-whole.md),
   [backup-amid-a-restore-takes-the-place-of-the-whole-topic](backup-amid-a-restore-takes-the-place-of-the-whole-topic.md),
   [backup-deletes-input-whose-output-it-lacks](backup-deletes-input-whose-output-it-lacks.md), [backup-from-when-alone](backup-from-when-alone.md),
   [backup-inherits-a-damaged-object](backup-inherits-a-damaged-object.md), [backup-leaves-out-a-topic-in-silence](backup-leaves-out-a-topic-in-silence.md),
@@ -149,10 +150,10 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [small-hole-deletes-input-early](small-hole-deletes-input-early.md),
   [source-that-cannot-be-closed-keeps-late-writes](source-that-cannot-be-closed-keeps-late-writes.md),
   [stale-broker-of-kafka-misleads-a-mirror](stale-broker-of-kafka-misleads-a-mirror.md), [stale-compaction](stale-compaction.md),
-  [stale-compaction-lag](stale-compaction-lag.md), [stale-plan-compacts-a-copy](stale-plan-compacts-a-copy.md),
-  [stale-proof-after-a-freeze](stale-proof-after-a-freeze.md), [stale-retention](stale-retention.md), [stale-safe-commit](stale-safe-commit.md),
-  [stalled-leader-drops-a-dead-letter](stalled-leader-drops-a-dead-letter.md), [stand-in-expires-early](stand-in-expires-early.md),
-  [standby-compacts-input-whose-output-it-lacks](standby-compacts-input-whose-output-it-lacks.md),
+  [stale-compaction-lag](stale-compaction-lag.md), [stale-majority-on-zookeeper-misleads-a-mirror](stale-majority-on-zookeeper-misleads-a-mirror.md),
+  [stale-plan-compacts-a-copy](stale-plan-compacts-a-copy.md), [stale-proof-after-a-freeze](stale-proof-after-a-freeze.md),
+  [stale-retention](stale-retention.md), [stale-safe-commit](stale-safe-commit.md), [stalled-leader-drops-a-dead-letter](stalled-leader-drops-a-dead-letter.md),
+  [stand-in-expires-early](stand-in-expires-early.md), [standby-compacts-input-whose-output-it-lacks](standby-compacts-input-whose-output-it-lacks.md),
   [standby-compacts-what-the-source-keeps](standby-compacts-what-the-source-keeps.md),
   [standby-deletes-input-after-an-hour](standby-deletes-input-after-an-hour.md),
   [standby-deletes-input-whose-output-it-lacks](standby-deletes-input-whose-output-it-lacks.md),
@@ -181,6 +182,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [alarm-before-the-next-read](alarm-before-the-next-read.md),
   [another-brokers-fast-clock-refuses-certificates](another-brokers-fast-clock-refuses-certificates.md),
   [apply-leaves-a-quota-of-a-literal-star](apply-leaves-a-quota-of-a-literal-star.md),
+  [backdated-records-are-stored-twice](backdated-records-are-stored-twice.md),
   [backup-amid-a-move-raises-the-replication-factor](backup-amid-a-move-raises-the-replication-factor.md),
   [backup-of-a-standby-hides-its-flaw](backup-of-a-standby-hides-its-flaw.md),
   [backup-of-a-standby-may-tear-a-transaction](backup-of-a-standby-may-tear-a-transaction.md),
@@ -211,6 +213,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [deposed-leader-takes-a-commit-back](deposed-leader-takes-a-commit-back.md), [deposed-leader-tells-an-old-end](deposed-leader-tells-an-old-end.md),
   [deposed-leader-tells-too-small-a-share-lag](deposed-leader-tells-too-small-a-share-lag.md),
   [drain-overlooks-set-aside-records](drain-overlooks-set-aside-records.md), [drained-too-soon](drained-too-soon.md),
+  [drill-silences-the-alert-of-a-dead-mirror](drill-silences-the-alert-of-a-dead-mirror.md),
   [drills-abort-hides-productions-commit](drills-abort-hides-productions-commit.md),
   [drills-objects-bring-deleted-records-back](drills-objects-bring-deleted-records-back.md),
   [early-promotion-has-no-noted-end](early-promotion-has-no-noted-end.md), [empty-answer-before-the-end](empty-answer-before-the-end.md),
@@ -264,8 +267,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [mirror-joins-two-histories-of-a-compacted-topic](mirror-joins-two-histories-of-a-compacted-topic.md),
   [mirror-status-overlooks-a-source-that-has-regrown](mirror-status-overlooks-a-source-that-has-regrown.md),
   [mirror-status-shows-no-lag-where-the-mirror-has-stopped](mirror-status-shows-no-lag-where-the-mirror-has-stopped.md),
-  [moves-keep-old-records](moves-keep-old-records.md), [moving-group-repeats-beside-a-deleted-topic](moving-group-repeats-beside-a-deleted-topic.md),
-  [named-sarama-stores-twice](named-sarama-stores-twice.md),
+  [mirror-vouches-for-what-a-rollback-has-taken](mirror-vouches-for-what-a-rollback-has-taken.md), [moves-keep-old-records](moves-keep-old-records.md),
+  [moving-group-repeats-beside-a-deleted-topic](moving-group-repeats-beside-a-deleted-topic.md), [named-sarama-stores-twice](named-sarama-stores-twice.md),
   [new-coordinator-calls-an-open-transaction-committed](new-coordinator-calls-an-open-transaction-committed.md),
   [new-coordinator-lets-an-aborted-write-in](new-coordinator-lets-an-aborted-write-in.md), [new-disk-false-alarm](new-disk-false-alarm.md),
   [new-term-forgets-the-connection-that-kafkajs-has-left](new-term-forgets-the-connection-that-kafkajs-has-left.md),
@@ -304,7 +307,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [returning-leader-takes-an-aborted-write](returning-leader-takes-an-aborted-write.md), [right-password-called-wrong](right-password-called-wrong.md),
   [safe-commit-has-the-newest-ones-metadata](safe-commit-has-the-newest-ones-metadata.md),
   [sarama-lists-topics-without-their-configs](sarama-lists-topics-without-their-configs.md),
-  [saramas-aborted-write-is-committed](saramas-aborted-write-is-committed.md), [seed-is-replaced](seed-is-replaced.md),
+  [saramas-aborted-write-is-committed](saramas-aborted-write-is-committed.md),
+  [second-move-passes-over-a-reopened-topic](second-move-passes-over-a-reopened-topic.md), [seed-is-replaced](seed-is-replaced.md),
   [shut-out-yet-healthy](shut-out-yet-healthy.md), [slow-answers-stamp-early](slow-answers-stamp-early.md), [stale-delete-records](stale-delete-records.md),
   [stale-descriptions](stale-descriptions.md), [stale-leader-resets-consumer](stale-leader-resets-consumer.md), [stale-losses](stale-losses.md),
   [standby-aborts-a-committed-tombstone](standby-aborts-a-committed-tombstone.md), [standby-commits-an-aborted-record](standby-commits-an-aborted-record.md),
@@ -315,6 +319,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [step-back-sends-a-group-to-the-start](step-back-sends-a-group-to-the-start.md),
   [stock-list-misses-groups-in-a-clean-restart](stock-list-misses-groups-in-a-clean-restart.md),
   [timed-out-commit-of-librdkafka-undoes-a-later-one](timed-out-commit-of-librdkafka-undoes-a-later-one.md),
+  [topic-that-was-reopened-before-the-raise-is-never-copied-again](topic-that-was-reopened-before-the-raise-is-never-copied-again.md),
   [transaction-without-keys-commits-records-twice](transaction-without-keys-commits-records-twice.md),
   [trimmed-standby-tells-a-wrong-end-of-the-sources-epoch](trimmed-standby-tells-a-wrong-end-of-the-sources-epoch.md),
   [two-gateways-deliver-a-record-twice](two-gateways-deliver-a-record-twice.md),
@@ -482,10 +487,10 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [compaction-never-fits](compaction-never-fits.md), [compaction-of-default-segments-never-fits](compaction-of-default-segments-never-fits.md),
   [copy-of-a-standby-of-kafka-fails](copy-of-a-standby-of-kafka-fails.md), [crash-beside-silent-voter](crash-beside-silent-voter.md),
   [crash-while-starting-costs-trust](crash-while-starting-costs-trust.md), [crawling-leader-answers-too-late](crawling-leader-answers-too-late.md),
-  [cut-off-broker-holds-up-deletions](cut-off-broker-holds-up-deletions.md), [damage-not-read-again](damage-not-read-again.md),
-  [damaged-bundle-stalls-an-erasure](damaged-bundle-stalls-an-erasure.md), [damaged-copy-cannot-lead](damaged-copy-cannot-lead.md),
-  [damaged-log-holds-shared-files](damaged-log-holds-shared-files.md), [dashboard-keeps-old-authority](dashboard-keeps-old-authority.md),
-  [data-dir-list-makes-one-folder](data-dir-list-makes-one-folder.md),
+  [crawling-leader-once-answered-late](crawling-leader-once-answered-late.md), [cut-off-broker-holds-up-deletions](cut-off-broker-holds-up-deletions.md),
+  [damage-not-read-again](damage-not-read-again.md), [damaged-bundle-stalls-an-erasure](damaged-bundle-stalls-an-erasure.md),
+  [damaged-copy-cannot-lead](damaged-copy-cannot-lead.md), [damaged-log-holds-shared-files](damaged-log-holds-shared-files.md),
+  [dashboard-keeps-old-authority](dashboard-keeps-old-authority.md), [data-dir-list-makes-one-folder](data-dir-list-makes-one-folder.md),
   [deleted-batches-fail-new-sends-of-kafkajs](deleted-batches-fail-new-sends-of-kafkajs.md),
   [deleted-named-topic-stops-the-backup-after-next](deleted-named-topic-stops-the-backup-after-next.md),
   [deleted-promoted-topic-stops-an-older-mirror](deleted-promoted-topic-stops-an-older-mirror.md),
@@ -541,6 +546,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [newcomer-is-taken-for-a-copy](newcomer-is-taken-for-a-copy.md), [object-alarm-outlasts-short-epochs](object-alarm-outlasts-short-epochs.md),
   [old-binary-opens-a-raised-folder](old-binary-opens-a-raised-folder.md), [old-handshake-cannot-log-in](old-handshake-cannot-log-in.md),
   [older-object-keeps-records-before-its-base](older-object-keeps-records-before-its-base.md),
+  [one-doubtful-retry-passes-for-an-eviction](one-doubtful-retry-passes-for-an-eviction.md),
   [one-refused-record-fails-all-later-transactions](one-refused-record-fails-all-later-transactions.md),
   [open-transaction-stops-a-second-standby](open-transaction-stops-a-second-standby.md), [overloaded-proxy](overloaded-proxy.md),
   [oversized-record-stalls-its-producer](oversized-record-stalls-its-producer.md), [pattern-dialect](pattern-dialect.md),
@@ -558,8 +564,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [repeated-promotion-leaves-the-source-open](repeated-promotion-leaves-the-source-open.md),
   [replay-of-mixed-batches-takes-twice-the-memory](replay-of-mixed-batches-takes-twice-the-memory.md),
   [restart-fails-all-later-transactions-without-keys](restart-fails-all-later-transactions-without-keys.md),
-  [restarted-lone-leader-hides-more](restarted-lone-leader-hides-more.md), [restarts-starve-scrub](restarts-starve-scrub.md),
-  [restore-beside-a-stopped-broker-keeps-one-replica](restore-beside-a-stopped-broker-keeps-one-replica.md),
+  [restarted-container-loses-its-vote](restarted-container-loses-its-vote.md), [restarted-lone-leader-hides-more](restarted-lone-leader-hides-more.md),
+  [restarts-starve-scrub](restarts-starve-scrub.md), [restore-beside-a-stopped-broker-keeps-one-replica](restore-beside-a-stopped-broker-keeps-one-replica.md),
   [restore-lets-a-producer-make-its-topic](restore-lets-a-producer-make-its-topic.md), [restore-names-no-share-group](restore-names-no-share-group.md),
   [retired-address-admitted](retired-address-admitted.md), [retry-of-an-erased-batch-is-refused](retry-of-an-erased-batch-is-refused.md),
   [returning-coordinator-fails-commits-of-kafkajs](returning-coordinator-fails-commits-of-kafkajs.md),
@@ -625,7 +631,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [refused-voter-cannot-stand-in](refused-voter-cannot-stand-in.md), [two-of-three-return-in-vain](two-of-three-return-in-vain.md),
   [wiped-plus-dead-stops](wiped-plus-dead-stops.md).
 
-## There was no time for these (46)
+## There was no time for these (47)
 
 - **Lost data:** [clone-with-its-memory-is-the-original](clone-with-its-memory-is-the-original.md),
   [given-up-change-undoes-a-later-one](given-up-change-undoes-a-later-one.md),
@@ -640,6 +646,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [unmet-drill-passes-for-a-forgotten-past](unmet-drill-passes-for-a-forgotten-past.md).
 - **Crashes and hangs:** [broker-exits-for-lost-decisions](broker-exits-for-lost-decisions.md),
   [cut-off-leader-with-a-longer-log-is-elected-again](cut-off-leader-with-a-longer-log-is-elected-again.md),
+  [dead-bystander-ends-a-transactional-kafkajs](dead-bystander-ends-a-transactional-kafkajs.md),
   [deleted-segments-wait-for-a-checkpoint-without-room](deleted-segments-wait-for-a-checkpoint-without-room.md),
   [hung-follower-beside-a-restarted-leader](hung-follower-beside-a-restarted-leader.md), [leader-must-compact-first](leader-must-compact-first.md),
   [moved-coordinator-strands-librdkafka](moved-coordinator-strands-librdkafka.md), [no-controller-unexplained](no-controller-unexplained.md),
@@ -663,10 +670,9 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [restless-producer-of-kafka-stops-cuts](restless-producer-of-kafka-stops-cuts.md),
   [slow-journal-costs-a-follower-its-place](slow-journal-costs-a-follower-its-place.md), [stock-clients-wait-a-minute](stock-clients-wait-a-minute.md).
 
-## No test shows these yet (34)
+## No test shows these yet (32)
 
-- **Lost data:** [backup-of-the-last-second-passes-for-a-move](backup-of-the-last-second-passes-for-a-move.md),
-  [stale-majority-on-zookeeper-misleads-a-mirror](stale-majority-on-zookeeper-misleads-a-mirror.md).
+- **Lost data:** [backup-of-the-last-second-passes-for-a-move](backup-of-the-last-second-passes-for-a-move.md).
 - **Wrong answers:** [demoted-gateway-delivers-a-record-twice](demoted-gateway-delivers-a-record-twice.md),
   [deposed-leader-tells-idle-fetches-of-no-change](deposed-leader-tells-idle-fetches-of-no-change.md),
   [idle-librdkafka-undoes-a-later-commit](idle-librdkafka-undoes-a-later-commit.md), [list-names-a-transaction-twice](list-names-a-transaction-twice.md),
@@ -681,7 +687,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [transactions-of-librdkafka-fail-untraced](transactions-of-librdkafka-fail-untraced.md).
 - **Security holes:** [flood-sidelines-a-broker](flood-sidelines-a-broker.md).
 - **Other broken promises:** [arriving-replica-seems-to-differ](arriving-replica-seems-to-differ.md), [calm-cluster-is-not-calm](calm-cluster-is-not-calm.md),
-  [controller-begins-many-timelines](controller-begins-many-timelines.md), [crawling-leader-once-answered-late](crawling-leader-once-answered-late.md),
+  [controller-begins-many-timelines](controller-begins-many-timelines.md),
   [erasure-behind-a-damaged-bundle-is-late](erasure-behind-a-damaged-bundle-is-late.md), [folder-outgrows-its-records](folder-outgrows-its-records.md),
   [follower-leaves-as-its-leader-is-demoted](follower-leaves-as-its-leader-is-demoted.md),
   [four-tests-fail-on-a-starved-machine](four-tests-fail-on-a-starved-machine.md), [leader-that-two-cannot-reach-stays](leader-that-two-cannot-reach-stays.md),
