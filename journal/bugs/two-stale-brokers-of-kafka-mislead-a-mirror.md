@@ -25,4 +25,4 @@ That request had been turned down, since a broker that is cut off takes a minute
 
 **The cost.** A list of Kafka's topics takes one more round trip. While Kafka has no controller, no cut comes unless every broker answers, and then each look takes 2 s. On ZooKeeper every broker is asked, and a silent one costs those 2 s.
 
-**What remains.** [Brokers that cannot show that they are current](stale-majority-on-zookeeper-misleads-a-mirror.md).
+Brokers that cannot show that they are current have [an entry of their own](stale-majority-on-zookeeper-misleads-a-mirror.md).

@@ -50,7 +50,11 @@ impl Witnesses {
     pub fn review(&mut self, draft: &mut Draft) {
         let (image, heard) = (draft.image().clone(), mem::take(&mut self.heard));
         let mut unheard = Vec::from_iter(image.unheard().iter().filter_map(|&id| image.broker(id)));
-        if mem::take(&mut self.must_call_all) && image.brokers().count() > 1 {
+        let is_blackout = mem::take(&mut self.must_call_all);
+        if is_blackout {
+            crate::admin::end_terms_of_mirrors(draft);
+        }
+        if is_blackout && image.brokers().count() > 1 {
             // A take-over has raised the alarm for all that the brokers from before it may know.
             unheard =
                 image.brokers().filter(|it| !image.is_gone(it.id()) && !image.has_leapt_since(it)).collect();

@@ -31,6 +31,6 @@ pub fn is_to_be_copied(earlier: Option<Move>, others: Promoted) -> bool {
         None | Some(Move::CalledOff) => true,
         Some(Move::DeletedAfterForce) => others != Promoted::All,
         Some(Move::TakenOver) => others == Promoted::None,
-        Some(Move::Deleted) => false,
+        Some(Move::Deleted | Move::DeletedAfterClosing) => false,
     }
 }

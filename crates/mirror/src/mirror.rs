@@ -15,6 +15,7 @@ use tokio::time::{Instant, sleep, timeout};
 use uuid::Uuid;
 
 use crate::catalog::Catalog;
+use crate::closing::Closing;
 use crate::cluster::Cluster;
 use crate::flow::Progress;
 use crate::plan::{Options, Plan, Planner, Preview};
@@ -65,6 +66,14 @@ impl Mirror {
             "--from now names another cluster than it did, of which nothing is copied"
         );
         let mut plan = self.planner.plan(&catalog).await?;
+        let (closing, known) = (
+            Closing { source: &self.source, target: &self.target, may_stay_open: false },
+            catalog.closures.len(),
+        );
+        closing.add_closures_at_kafka(&plan.target, &mut catalog).await?;
+        if catalog.closures.len() > known {
+            plan = self.planner.plan(&catalog).await?;
+        }
         if plan.preview.new_topics > 0 && self.source.discount_moves(&mut catalog).await {
             plan = self.planner.plan(&catalog).await?;
         }

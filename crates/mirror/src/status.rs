@@ -7,10 +7,11 @@ use std::time::{Duration, SystemTime};
 use anyhow::Result;
 use serde::Serialize;
 use shoal_cuts::{Objection, Writer};
-use shoal_metadata::{CopyView, Purpose};
+use shoal_status::MirroredTopic;
 use uuid::Uuid;
 
 use crate::catalog::Selection;
+use crate::closing::Closing;
 use crate::cluster::{Cluster, Mirrored, Staged, called_off};
 use crate::ends::Bounds;
 use crate::flow::rehearsal::stops;
@@ -72,18 +73,15 @@ pub async fn status(
     Ok(Status { topics, waiting_groups, uncopied_groups, troubles })
 }
 
-/// A mirror has taken cuts and has not ended, and they have stopped or take long.
+/// Cuts have stopped or take long, whoever holds the copies now. Only a first copy and a restore may take any time.
 fn overdue_cut(mirrored: &Mirrored, selection: &Selection, unix_ms: i64) -> Option<String> {
-    let is_followed = |view: &&CopyView| {
-        view.term.and_then(|it| mirrored.view.terms.get(&it)).is_some_and(|it| it.purpose == Purpose::Mirror)
-    };
-    let last = mirrored
-        .unpromoted(selection)
-        .map(|it| mirrored.of(it))
-        .filter(is_followed)
-        .filter_map(|it| it.done)
-        .map(|it| it.unix_ms)
-        .min()?;
+    let copies = || mirrored.unpromoted(selection).filter(|it| it.mirror.backup().is_none());
+    let is_abandoned =
+        |copy: &&MirroredTopic| mirrored.of(copy).done.is_none() && mirrored.of(copy).term.is_none();
+    if let Some(copy) = copies().find(is_abandoned) {
+        return Some(format!("{} has had no cut, and no mirror is at work on it: start one", copy.name));
+    }
+    let last = copies().filter_map(|it| mirrored.of(it).done).map(|it| it.unix_ms).min()?;
     let age = Duration::from_millis((unix_ms - last).max(0) as u64);
     (age > OVERDUE_CUT).then(|| {
         format!(
@@ -137,8 +135,9 @@ async fn status_of_topics(
     }
     let Some(source) = source else { return Ok(topics.into_values().collect()) };
 
-    let (theirs, mut keys, mut copied) =
+    let (mut theirs, mut keys, mut copied) =
         (source.standing_catalog(selection, false).await?, Vec::new(), Vec::new());
+    Closing { source, target, may_stay_open: false }.add_closures_at_kafka(&mirrored, &mut theirs).await?;
     let (moves, holed) = (
         Moves::of(&theirs, &mirrored, selection),
         BTreeSet::from_iter(holes.keys().map(|it| &it.topic.text)),
@@ -185,4 +184,17 @@ async fn status_of_topics(
         *status.lag.get_or_insert(0) += end - reached.max(start);
     }
     Ok(topics.into_values().collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// `journal/bugs/drill-silences-the-alert-of-a-dead-mirror.md`
+    #[test]
+    fn an_old_cut_is_overdue_although_no_term_holds_its_copy() {
+        let mirrored = Mirrored::with(&[("t", false)], 5);
+        let overdue = |unix_ms| overdue_cut(&mirrored, &Selection::default(), unix_ms).is_some();
+        assert_eq!([20_000, 40_000].map(overdue), [false, true]);
+    }
 }

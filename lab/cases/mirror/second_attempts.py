@@ -15,7 +15,7 @@ from support.standbys import force, mirror, site, stored_commit, take_over, upgr
 from support.stock_clients import servers
 
 
-@case(fails="the status ends with 0")
+@case
 def drill_silences_the_alert_of_a_dead_mirror(cluster):
     """The mirror dies, and the guide's drill follows with one of two topics. The control has no drill."""
     source, standby = two_sites(cluster, "t", "u")
@@ -42,7 +42,7 @@ def unless_whole_or_refused(source, target):
     return is_wrong and f"t has {counts[0]} of {counts[1]} records, but it ends with 0: {done.stdout.strip()}"
 
 
-@case(fails="t has 10 of 110 records, but it ends with 0: Promoted 2 topics")
+@case(ci=True)
 def second_move_passes_over_a_reopened_topic(cluster):
     """A move is called off, the source takes records, and the guide's steps are repeated. The control deletes the copies first."""
     source, target = two_sites(cluster, "t", "u")
@@ -54,7 +54,7 @@ def second_move_passes_over_a_reopened_topic(cluster):
     return unless_whole_or_refused(source, target)
 
 
-@case(fails="t has 10 of 110 records, but it ends with 0: Promoted 2 topics")
+@case
 def move_passes_over_the_topic_of_a_drill(cluster):
     """A drill's topic has not been deleted when the move comes. In the control it has."""
     source, target = two_sites(cluster, "t", "u")
@@ -71,7 +71,7 @@ def write_to_kafka(count):
     assert not writer.flush(30), "Kafka takes no writes"
 
 
-@case(fails="t is not copied again")
+@case
 def topic_that_was_reopened_before_the_raise_is_never_copied_again(cluster):
     """A move from Kafka is called off under the last release. After the upgrade its promoted topic is deleted, as the guide says.
 
@@ -108,7 +108,7 @@ def unless_output_is_there(copy, claim):
     )
 
 
-@case(fails="u has 10 of 110 records")
+@case
 def backup_amid_a_drill_passes_for_whole(cluster):
     """A standby is backed up while a topic is promoted for the guide's drill, and that backup is restored."""
     source, standby = two_sites(cluster, "t", "u")
@@ -121,7 +121,7 @@ def backup_amid_a_drill_passes_for_whole(cluster):
     return unless_output_is_there(third, said(done))
 
 
-@case(fails="u has 10 of 110 records")
+@case
 def next_standby_vouches_for_the_topic_of_a_drill(cluster):
     """A standby is mirrored on while a topic is promoted there for the guide's drill. Both sites are lost, and the third takes over."""
     source, standby = two_sites(cluster, "t", "u")
@@ -134,7 +134,7 @@ def next_standby_vouches_for_the_topic_of_a_drill(cluster):
     return not (done := force(third)).returncode and unless_output_is_there(third, done.stderr.split(". Groups")[0])
 
 
-@case(fails="no backup has u any more")
+@case
 def backup_after_a_drill_prunes_the_last_copy_of_its_topic(cluster):
     """The source is lost amid a drill, whose topic is then deleted. The standby's next backup follows. The control has no drill."""
     source, standby = two_sites(cluster, "t", "u")

@@ -11,7 +11,7 @@ from support.sites import await_cut
 from support.standbys import force, mirror, second_cluster, time_of_cut
 
 
-@case(fails="t has 10 of 110 records")
+@case
 def mirror_vouches_for_what_a_rollback_has_taken(cluster):
     """The standby's volumes are rolled back while its mirror runs, and t is quiet from then on. In the control it only loses its power."""
     cluster.grow(1), cluster.create("t"), cluster.create("u"), put_lines(cluster, "t", range(10))

@@ -185,8 +185,11 @@ pub fn remember_deletion(draft: &mut Draft, deleted: &Topic) {
     if state.is_sealed && !draft.image().copies.moves.contains_key(&mirror.source) {
         remember_takeover(draft, Mirror::cluster_in(&mirror.source));
     }
-    let deletion =
-        if state.is_sealed || !state.reused.is_empty() { Move::DeletedAfterForce } else { Move::Deleted };
+    let deletion = match state.source_limit {
+        _ if state.is_sealed || !state.reused.is_empty() => Move::DeletedAfterForce,
+        Some(_) => Move::DeletedAfterClosing,
+        None => Move::Deleted,
+    };
     // A restored topic's names its backup too.
     let source = mirror.source.split('@').next().unwrap_or_default();
     if draft.image().version >= Version::V13 && !draft.image().copies.moves.contains_key(source) {

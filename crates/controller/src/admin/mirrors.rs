@@ -36,7 +36,7 @@ pub fn change(
             }
             let earlier = draft.image().copies.moves.get(&source).copied();
             // Only a mirror of 0.5.0 asks for such a topic, and it takes no cut while that is refused.
-            let is_promoted = earlier == Some(Move::Deleted);
+            let is_promoted = matches!(earlier, Some(Move::Deleted | Move::DeletedAfterClosing));
             let first_epoch = epoch_above(draft, source_epoch)?;
             let partitions = NewPartitions::Placed { count: Some(partitions), copies };
             let mirror = Some(Mirror { source: source.clone(), first_epoch, is_promoted });

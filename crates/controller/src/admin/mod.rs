@@ -31,6 +31,7 @@ pub use self::effort::{EFFORT_A_DECISION, rest_after};
 pub use self::fencing_tokens::check_fencing_token;
 use self::grave::is_grave;
 pub use self::size_limit::SizeLimit;
+pub use self::terms::end_terms_of_mirrors;
 use crate::draft::Draft;
 use crate::layout::Layout;
 use crate::recovery::Reports;

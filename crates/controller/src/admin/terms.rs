@@ -74,6 +74,13 @@ pub fn end(draft: &mut Draft, term: Term) {
     push(draft, CopyRecord::Tenure(term, None));
 }
 
+/// For when the disks may have gone back. A mirror remembers where its copies end, and would vouch for that with its next cuts.
+/// It takes a new term by itself, and reads the ends again. The others go on, since an operator would have to start them again.
+pub fn end_terms_of_mirrors(draft: &mut Draft) {
+    let terms = draft.image().copies.terms.clone();
+    terms.iter().filter(|(_, it)| it.purpose == Purpose::Mirror).for_each(|(&term, _)| end(draft, term));
+}
+
 pub fn tenure(image: &Image, term: Term) -> Answer<Tenure> {
     Copies::check_exist_in(image.version)?;
     image.copies.terms.get(&term).copied().ok_or_else(|| {

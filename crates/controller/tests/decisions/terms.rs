@@ -424,3 +424,27 @@ fn a_leader_of_a_copy_can_be_forced_before_there_are_cuts() {
     world.admin(Admin::ElectUnvouched(P, Vec::new())).unwrap();
     assert_eq!(world.copy("a").state.lost, None);
 }
+
+/// `journal/bugs/mirror-vouches-for-what-a-rollback-has-taken.md`
+#[test]
+fn no_cut_of_a_term_from_before_a_blackout_is_recorded() {
+    let (mut world, term) = standby();
+    world.cut(term, 1, &["a", "b"]).unwrap();
+    let before = world.cuts("a");
+    world.controller.handle_witnesses(true, Vec::new());
+    assert_eq!(world.cut(term, 2, &["a", "b"]), Err(Displaced));
+    assert_eq!(world.cuts("a"), before);
+}
+
+/// `journal/bugs/topic-that-was-reopened-before-the-raise-is-never-copied-again.md`
+#[test]
+fn the_deletion_of_a_promoted_topic_remembers_that_its_kafka_was_closed() {
+    let (mut world, _) = standby();
+    world.admin(Admin::RaiseVersion(Version::V13)).unwrap();
+    let limit = Some(shoal_metadata::ClosedLimit { before: Default::default() });
+    world.copying(Copying::NoteLimit { topic: world.topic("a").uuid, limit }).unwrap();
+    let term = world.take(Purpose::Promotion, &["a"]).unwrap();
+    world.promote(term, "a").unwrap();
+    world.admin(Admin::DeleteTopic(world.topic("a").id)).unwrap();
+    assert_eq!(world.image.copies.moves["far"], Move::DeletedAfterClosing);
+}

@@ -49,6 +49,8 @@ pub enum Move {
     CalledOff,
     /// It was promoted by force, and no other topic of its source was left mirrored. It may still exist.
     TakenOver,
+    /// As `Deleted`, and the promotion had closed a Kafka. If that is found open, the move has been called off.
+    DeletedAfterClosing,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

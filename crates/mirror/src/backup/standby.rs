@@ -14,6 +14,7 @@ use shoal_cuts::Verdict;
 use shoal_metadata::{Bound, CutHead};
 use uuid::Uuid;
 
+use super::manifest::Manifest;
 use super::records::Records;
 use crate::catalog::Selection;
 use crate::cluster::{Cluster, Mirrored, Staged, objections};
@@ -86,6 +87,27 @@ impl Standby {
         let now = Self::read(source, selection).await?;
         Ok(!has_hole && now.has_the_topics_of(self) && (!longer.has_met_a_gap() || now.cuts == self.cuts))
     }
+}
+
+/// The deletion of a drill's topic is none of the source's. A backup without it is not whole until the mirror has had its turn,
+/// or it would take the place of the last one with that topic. The last backup had the `earlier` topics, or had lacked one since then.
+pub(super) async fn heed_drill(
+    source: &Cluster,
+    selection: &Selection,
+    earlier: &[String],
+    lacking_since: Option<i64>,
+    manifest: &mut Manifest,
+) -> Result<()> {
+    const FLAW: &str = "it lacks the deleted topic of a drill, which the mirror has not copied again";
+    let lacks_any = earlier.iter().any(|it| !manifest.catalog.topics.contains_key(it));
+    let since = lacking_since.max(lacks_any.then_some(manifest.began_unix_ms));
+    if manifest.cut_unix_ms.is_some_and(|cut| Some(cut) < since)
+        && source.mirrored().await?.lacks_a_drilled_topic(selection)
+    {
+        (manifest.lacking_since_unix_ms, manifest.may_be_torn) = (since, true);
+        manifest.flaws.push(FLAW.into());
+    }
+    Ok(())
 }
 
 /// A cut names no bound for the markers of a first copy, and covers them all the same.

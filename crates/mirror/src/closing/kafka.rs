@@ -10,12 +10,13 @@ use anyhow::{Result, ensure};
 use kafka_protocol::ResponseError::{TopicAuthorizationFailed, UnknownTopicOrPartition};
 use kafka_protocol::messages::DescribeConfigsRequest;
 use shoal_client::{Scope, Target, check};
-use shoal_metadata::{ClosedLimit, Closure};
+use shoal_metadata::{ClosedLimit, Closure, Move};
 use tokio::time::{Instant, sleep};
 use uuid::Uuid;
 
 use super::Closing;
-use crate::catalog::Topic;
+use crate::catalog::{Catalog, Topic};
+use crate::cluster::Mirrored;
 use crate::cluster::topics::{GIVEN_TO_THE_TOPIC, TOPICS_A_REQUEST, configs_of};
 use crate::ends::Name;
 
@@ -26,6 +27,24 @@ type Own = BTreeMap<String, String>;
 
 fn is_closed(configs: &BTreeMap<String, String>) -> bool {
     CLOSED.iter().all(|&(config, value)| configs.get(config).is_some_and(|it| it == value))
+}
+
+/// Of a topic that was closed once.
+fn closure_by(own: &Own) -> Closure {
+    if is_closed(own) { Closure::Closed } else { Closure::Reopened }
+}
+
+/// The source's topics that were closed for a promotion, whether or not the promoted ones still exist.
+fn names_that_were_closed(target: &Mirrored, catalog: &Catalog) -> Vec<Name> {
+    let was_closed = |&(name, topic): &(&String, &Topic)| {
+        let source = catalog.source_of(topic);
+        match target.topics.get(name).filter(|it| it.mirror.source == source) {
+            Some(copy) => copy.mirror.is_promoted && target.of(copy).source_limit.is_some(),
+            None => target.view.moves.get(&source) == Some(&Move::DeletedAfterClosing),
+        }
+    };
+    let closed = catalog.topics.iter().filter(was_closed);
+    closed.map(|(name, it)| Name { text: name.clone(), source_id: it.id, copy_id: Uuid::max() }).collect()
 }
 
 /// Takes the configs of a closing out of a topic's description, so that its copies keep the values that they have.
@@ -85,10 +104,21 @@ impl Closing<'_> {
             self.source.needed("read the topics' configs", self.own_values(Target::Any, topics).await)?;
         let closure_of = |topic: &&Name| {
             let was_closed = copies.get(&topic.copy_id).is_some_and(|it| it.source_limit.is_some());
-            let closure = if is_closed(own.get(&topic.text)?) { Closure::Closed } else { Closure::Reopened };
+            let closure = closure_by(own.get(&topic.text)?);
             (was_closed || closure == Closure::Closed).then_some((topic.source_id, closure))
         };
         Ok(topics.iter().filter_map(closure_of).collect())
+    }
+
+    /// Gives the source's catalog the closures of the topics that a promotion has closed at Kafka, which keeps no word of a
+    /// reopening. The target must have been read before, or a promotion since would pass for one that was called off.
+    pub(crate) async fn add_closures_at_kafka(&self, target: &Mirrored, catalog: &mut Catalog) -> Result<()> {
+        let closed = names_that_were_closed(target, catalog);
+        let own = self.own_values(Target::Any, &Vec::from_iter(&closed)).await;
+        let own = self.source.needed("read the topics' configs", own)?;
+        let closures = closed.iter().filter_map(|it| Some((it.source_id, closure_by(own.get(&it.text)?))));
+        catalog.closures.extend(closures);
+        Ok(())
     }
 
     async fn configure(&self, topic: &Name, own: &Own) -> shoal_client::Result<()> {

@@ -1,7 +1,8 @@
 //! Reading a Kafka's metadata. A broker of Kafka that is cut off from its peers goes on answering, from what it last knew.
 //!
-//! Any number of brokers can be cut off together. So one counts only if it has just reached its controller, and two must agree,
-//! since one may only now have returned. ZooKeeper's brokers cannot show that, so all are asked, most must answer, and none may leave it out.
+//! Any number of brokers can be cut off together. So one counts only if it has just reached its controller and fetched its log,
+//! and two must agree. ZooKeeper's brokers cannot show that. But their controller is one of them, so all that a witness lists must
+//! answer, none may leave it out, and one that names itself as the controller is the first witness.
 //! A broker of Shoal has its metadata confirmed before it answers, and needs none of this.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -14,6 +15,7 @@ use futures_util::future::{Either, join_all};
 use futures_util::stream::FuturesUnordered;
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::describe_quorum_request::TopicData;
+use kafka_protocol::messages::describe_quorum_response::PartitionData;
 use kafka_protocol::messages::{DescribeQuorumRequest, MetadataRequest, MetadataResponse};
 use kafka_protocol::protocol::Request;
 use shoal_client::{BrokerId, Error, Result, Target, check, topic_name};
@@ -25,6 +27,7 @@ use super::listing::{BROKERS_ASKED, LIST_TIMEOUT, across_racks};
 
 /// If the first few brokers have not settled it by then, all are asked.
 const PATIENCE: Duration = Duration::from_millis(100);
+const ASK_AGAIN: Duration = Duration::from_millis(10);
 
 pub(super) struct Informed {
     /// Those that have just answered, in different racks if possible. No answer has left any of them out.
@@ -37,6 +40,13 @@ enum Word {
     Lists(MetadataResponse),
     ReachesController,
     CannotTell,
+}
+
+/// Whether the controller knows that this broker has yet to fetch some of its log before `end`.
+fn lacks_entries(log: &PartitionData, broker: BrokerId, end: i64) -> bool {
+    let replicas = log.current_voters.iter().chain(&log.observers).filter(|it| it.replica_id == broker);
+    // After a change of its disk or a restart, it may be listed twice.
+    replicas.map(|it| it.log_end_offset).max().is_some_and(|fetched| fetched < end)
 }
 
 /// What the brokers of one view have said so far.
@@ -74,16 +84,20 @@ impl Roll {
         let counted = BTreeMap::from_iter(counted.map(|(id, view)| (*id, (listed(view), view))));
         let is_listed = |id: &BrokerId| counted.values().all(|it| it.0.contains(id));
         let mut witnesses = Vec::from_iter(counted.keys().copied().filter(is_listed));
-        witnesses.sort_by_key(|it| !self.in_touch.contains(it));
+        witnesses.sort_by_key(|it| (!self.in_touch.contains(it), counted[it].1.controller_id != *it));
         let is_led = self.in_touch.is_empty() || witnesses.iter().any(|it| self.in_touch.contains(it));
         witnesses.truncate(if is_led { 2 } else { 0 });
-        let brokers = witnesses.iter().flat_map(|id| &counted[id].0).copied().collect();
+        let brokers = BTreeSet::from_iter(witnesses.iter().flat_map(|id| &counted[id].0).copied());
         // Even one that does not count may know of brokers that do.
         let view = witnesses.last().map(|id| counted[id].1).or(self
             .views
             .iter()
             .map(|it| &it.1)
             .min_by_key(|it| it.brokers.len()));
+        // One that is silent may be dead, and ZooKeeper then soon says so. Or it is the controller, and all the others are cut off.
+        if self.in_touch.is_empty() && !brokers.iter().all(|it| counted.contains_key(it)) {
+            witnesses.clear();
+        }
         (Informed { witnesses, brokers }, view)
     }
 }
@@ -140,11 +154,23 @@ impl Cluster {
         let log = TopicData::default().with_topic_name(topic_name("__cluster_metadata"));
         let request =
             DescribeQuorumRequest::default().with_topics(vec![log.with_partitions(vec![Default::default()])]);
-        let outcome = self.client.call_once(Target::Broker(broker), &request).await.and_then(|response| {
+        let ask = async || {
+            let response = self.client.call_once(Target::Broker(broker), &request).await?;
             check(response.error_code, None)?;
-            response.topics.iter().flat_map(|it| &it.partitions).try_for_each(|it| check(it.error_code, None))
-        });
-        match outcome {
+            let log = response.topics.into_iter().flat_map(|it| it.partitions).next().unwrap_or_default();
+            check(log.error_code, None).map(|()| log)
+        };
+        let outcome = async {
+            let mut log = ask().await?;
+            // One that has only now returned may still lack these. The caller ends the wait.
+            let committed = log.high_watermark;
+            while lacks_entries(&log, broker, committed) {
+                sleep(ASK_AGAIN).await;
+                log = ask().await?;
+            }
+            Ok(())
+        };
+        match outcome.await {
             Ok(()) | Err(Error::Refused { code: ResponseError::ClusterAuthorizationFailed, .. }) => {
                 Some(Word::ReachesController)
             }
@@ -210,17 +236,46 @@ impl Informed {
 
 #[cfg(test)]
 mod tests {
+    use kafka_protocol::messages::describe_quorum_response::ReplicaState;
     use kafka_protocol::messages::metadata_response::MetadataResponseBroker;
 
     use super::*;
 
+    fn view(ids: &[i32], controller: i32) -> Word {
+        let brokers = ids.iter().map(|&id| MetadataResponseBroker::default().with_node_id(id.into()));
+        Word::Lists(
+            MetadataResponse::default().with_brokers(brokers.collect()).with_controller_id(controller.into()),
+        )
+    }
+
+    /// `journal/bugs/stale-majority-on-zookeeper-misleads-a-mirror.md`
+    #[test]
+    fn on_zookeeper_a_majority_is_no_witness_without_every_broker_that_it_lists() {
+        let witnesses = |answering: &[i32], listed: &[i32]| {
+            let mut roll = Roll { asked: 3, ..Roll::default() };
+            for &id in answering {
+                [view(listed, 3), Word::CannotTell].into_iter().for_each(|word| roll.hear(id.into(), word));
+            }
+            Some(roll.informed(true).0).filter(Informed::is_borne_out).map(|it| it.witnesses)
+        };
+        assert_eq!(witnesses(&[1, 2], &[1, 2, 3]), None);
+        assert_eq!(witnesses(&[1, 2, 3], &[1, 2, 3]).unwrap(), [3, 1], "the controller is a witness");
+        assert_eq!(witnesses(&[2, 3], &[2, 3]).unwrap(), [3, 2], "a dead broker is soon unlisted");
+    }
+
+    #[test]
+    fn on_kraft_a_broker_that_has_yet_to_fetch_the_log_is_waited_for() {
+        let state =
+            |id: i32, end| ReplicaState::default().with_replica_id(id.into()).with_log_end_offset(end);
+        let log =
+            PartitionData::default().with_current_voters(vec![state(1, 9)]).with_observers(vec![state(2, 8)]);
+        assert_eq!([1, 2, 3].map(|id| lacks_entries(&log, BrokerId(id), 9)), [false, true, false]);
+    }
+
     /// `journal/bugs/two-stale-brokers-of-kafka-mislead-a-mirror.md`
     #[test]
     fn two_brokers_that_list_each_other_are_no_witnesses() {
-        let lists = |ids: &[i32]| {
-            let brokers = ids.iter().map(|&id| MetadataResponseBroker::default().with_node_id(id.into()));
-            Word::Lists(MetadataResponse::default().with_brokers(brokers.collect()))
-        };
+        let lists = |ids: &[i32]| view(ids, -1);
         for (asked, word) in [(3, Word::ReachesController), (4, Word::CannotTell)] {
             let mut roll = Roll { asked, ..Roll::default() };
             roll.cannot_tell.extend([BrokerId(2), BrokerId(3)].into_iter().filter(|_| asked == 4));

@@ -106,7 +106,37 @@ impl Mirrored {
 
     /// What a backup or a mirror of the chosen topics may claim of their source.
     pub fn standing_verdict(&self, selection: &Selection) -> Verdict {
-        self.verdict_of_choice(self.unpromoted(selection).collect(), selection)
+        let mut verdict = self.verdict_of_choice(self.unpromoted(selection).collect(), selection);
+        let drilled = self.drilled(selection).filter(|it| !self.is_called_off(it));
+        verdict.objections.extend(drilled.map(|it| Objection::Flaw(drilled_in_words(&it.name))));
+        verdict
+    }
+
+    /// The chosen topics that were promoted by force, and were no takeover, beside chosen ones of their source that are still mirrored.
+    pub fn drilled<'a>(&'a self, selection: &'a Selection) -> impl Iterator<Item = &'a MirroredTopic> {
+        let followed = self.followed_clusters(selection);
+        self.topics.values().filter(move |it| {
+            (it.mirror.is_promoted && self.of(it).is_sealed && selection.has(&it.name))
+                && followed.contains(Mirror::cluster_in(&it.mirror.source))
+                && self.view.moves.get(&it.mirror.source) != Some(&Move::TakenOver)
+        })
+    }
+
+    /// Whether the topic of such a drill has been deleted, and has no copy again.
+    pub fn lacks_a_drilled_topic(&self, selection: &Selection) -> bool {
+        let (followed, copied) = (
+            self.followed_clusters(selection),
+            BTreeSet::from_iter(self.topics.values().map(|it| &it.mirror.source)),
+        );
+        self.view.moves.iter().any(|(source, &it)| {
+            it == Move::DeletedAfterForce
+                && followed.contains(Mirror::cluster_in(source))
+                && !copied.contains(source)
+        })
+    }
+
+    fn followed_clusters<'a>(&'a self, selection: &'a Selection) -> BTreeSet<&'a str> {
+        self.unpromoted(selection).map(|it| Mirror::cluster_in(&it.mirror.source)).collect()
     }
 
     /// A chosen topic whose move was called off lacks what its source has taken since, whatever the cuts of the `copies` say.
@@ -127,6 +157,12 @@ impl Mirrored {
 pub(crate) fn called_off(name: &str) -> String {
     format!(
         "{name} was promoted and then reopened at the source, so it gets none of the source's new records: delete it here to have it copied again"
+    )
+}
+
+fn drilled_in_words(name: &str) -> String {
+    format!(
+        "{name} was promoted by force, so it gets none of the source's new records: delete it here to have it copied again, or leave it out with --exclude"
     )
 }
 
@@ -240,6 +276,41 @@ mod tests {
     use shoal_metadata::{CopyState, CutHead, CutId};
 
     use super::*;
+
+    impl Mirrored {
+        /// Topics of one source, each with whether it was promoted by force. Their cut has this time.
+        pub fn with(topics: &[(&str, bool)], unix_ms: i64) -> Self {
+            let mut mirrored = Self::default();
+            for (id, &(name, is_promoted)) in (1..).map(Uuid::from_u128).zip(topics) {
+                let mirror =
+                    Mirror { source: format!("far/{name}"), first_epoch: Default::default(), is_promoted };
+                let done = Some(CutHead { id: CutId { term: Term(1), number: 1 }, unix_ms });
+                let state = CopyState { is_sealed: is_promoted, ..CopyState::default() };
+                mirrored.topics.insert(name.into(), MirroredTopic { name: name.into(), id, mirror });
+                mirrored.view.topics.insert(id, CopyView { done, state, ..CopyView::default() });
+            }
+            mirrored
+        }
+    }
+
+    /// `journal/bugs/backup-amid-a-drill-passes-for-whole.md`
+    #[test]
+    fn no_backup_or_further_standby_vouches_for_the_topic_of_a_drill() {
+        let (mut mirrored, all) = (Mirrored::with(&[("t", false), ("u", true)], 5), Selection::default());
+        assert_eq!(mirrored.standing_verdict(&all).objections, [Objection::Flaw(drilled_in_words("u"))]);
+        for apart in ["t", "u"] {
+            assert_eq!(
+                mirrored.drilled(&Selection { included: vec![apart.into()], ..all.clone() }).count(),
+                0
+            );
+        }
+        mirrored.view.moves.insert("far/u".into(), Move::TakenOver);
+        assert_eq!(mirrored.standing_verdict(&all).objections, []);
+        mirrored.view.moves.insert("far/u".into(), Move::DeletedAfterForce);
+        assert!(!mirrored.lacks_a_drilled_topic(&all));
+        mirrored.topics.remove("u");
+        assert!(mirrored.lacks_a_drilled_topic(&all));
+    }
 
     /// `journal/bugs/reopened-topic-passes-for-copied.md`
     #[test]

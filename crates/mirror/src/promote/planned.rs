@@ -51,6 +51,8 @@ impl Mirror {
         );
         plan.preview.refuse_obstacles()?;
         self.source.upstream(&self.planner.options.selection).await.context("nothing was promoted")?;
+        let unfollowed = self.unfollowed(&plan);
+        self.check_nothing_left_behind(&unfollowed).await.context("nothing was promoted")?;
         self.source
             .uncopied()
             .await
@@ -69,7 +71,24 @@ impl Mirror {
         let flaws = plan.orphans().flat_map(|it| plan.target.of(it).flaws.values().cloned());
         warning.into_iter().chain(flaws).for_each(&mut warn);
         self.check_unchanged(&plan, rest, warn).await?;
+        self.check_nothing_left_behind(&unfollowed).await.context("the other topics are promoted")?;
         Ok(plan.copies.keys().chain(plan.orphans().map(|it| &it.name)).cloned().collect())
+    }
+
+    /// The partitions that were promoted earlier, and whose home is still the source: those of a drill, or of a move that was called off.
+    fn unfollowed(&self, plan: &Plan) -> Vec<Key> {
+        let drilled = plan.target.drilled(&self.planner.options.selection).map(|it| &it.name);
+        let names = BTreeSet::from_iter(drilled.chain(&plan.moves.called_off));
+        plan.keys(|_, copy| names.contains(&copy.name))
+    }
+
+    async fn check_nothing_left_behind(&self, keys: &[Key]) -> Result<()> {
+        let left = if keys.is_empty() { Vec::new() } else { self.left_behind(keys).await? };
+        let Some(first) = left.first() else { return Ok(()) };
+        bail!(
+            "{}. Delete such a topic here to have it copied again, or leave it out with --exclude",
+            first_and_count(first, left.len())
+        )
     }
 
     /// Gives the last cut, and any warning that the source stays open.
