@@ -432,6 +432,8 @@ fn no_cut_of_a_term_from_before_a_blackout_is_recorded() {
     world.cut(term, 1, &["a", "b"]).unwrap();
     let before = world.cuts("a");
     world.controller.handle_witnesses(true, Vec::new());
+    let first = Copying::InTerm(term, Step::FinishCut(1));
+    assert_eq!(world.admin(Admin::Copying(first.into())), Err(Displaced), "in the entry that ends it");
     assert_eq!(world.cut(term, 2, &["a", "b"]), Err(Displaced));
     assert_eq!(world.cuts("a"), before);
 }
