@@ -101,6 +101,7 @@ fn the_readme_works() {
     let (folder, address, network) = (Folder::new(), private_address(9).to_string(), network(1));
     let machine = format!("{network}9");
     let commands = commands_in("README.md")
+        .replace("SECRET=…", "SECRET=only-for-the-test-of-the-readme")
         .replace("localhost:9092", &address)
         .replace("127.0.0.1:9092", &address)
         .replace("HOST:", &format!("{machine}:"))

@@ -156,7 +156,8 @@ fn assert_labels_are_served(alerts: &str, page: &str) {
         let lists = ["by (", "on (", "$labels."].into_iter().flat_map(|start| rule.split(start).skip(1));
         for label in lists.flat_map(|list| list.split([')', '}']).next().unwrap().split(',')).map(str::trim) {
             let mut metrics = expression.split(|c| !is_name(c)).filter(|word| word.starts_with("shoal_"));
-            let is_from_prometheus = ["job", "instance"].contains(&label);
+            let is_from_prometheus = ["job", "instance"].contains(&label)
+                || rule.contains("kube_statefulset_") && ["namespace", "statefulset"].contains(&label);
             let is_known =
                 is_from_prometheus || metrics.any(|metric| is_served(metric, &format!("{label}=\"")));
             assert!(is_known, "nothing in {expression} has the label {label}");
