@@ -2,9 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use shoal_base::{BrokerId, Stall};
+use shoal_base::{BrokerId, PartitionId, Stall};
 use shoal_metadata::words::{self, count};
-use shoal_metadata::{Broker, BrokerState, Event, EventKind, Image, NameHold, Task, Topic};
+use shoal_metadata::{Broker, BrokerState, Event, EventKind, Image, NameHold, Racks, Task, Topic};
 
 use crate::{BrokerStatus, Counts, Finding, Health, ObjectStore, ShownState, Viewpoint};
 
@@ -54,6 +54,8 @@ pub fn verdict(from: Viewpoint<'_>, partitions: Counts, brokers: &[BrokerStatus]
         (Health::Degraded, "Every partition takes writes, but floating addresses may not move.".to_owned())
     } else if cramped_logs(from.image).next().is_some() {
         (Health::Degraded, "Every partition takes writes, but compaction lacks room.".to_owned())
+    } else if !unheard(from.image).is_empty() {
+        (Health::Degraded, "Every partition takes writes, but nothing expires or is compacted.".to_owned())
     } else if !from.without_udp.is_empty() {
         (Health::Degraded, "Every partition takes writes, but UDP is blocked between brokers.".to_owned())
     } else {
@@ -65,6 +67,11 @@ pub fn verdict(from: Viewpoint<'_>, partitions: Counts, brokers: &[BrokerStatus]
 fn undemoted_stall(from: Viewpoint<'_>) -> Option<Stall> {
     let is_demoted = matches!(from.image.broker_state(from.me), Some(BrokerState::Demoted(_)));
     from.stall.filter(|stall| stall.is_serious() && !is_demoted)
+}
+
+/// Those that are down, and have not said since a blackout whether they know of lost decisions.
+fn unheard(image: &Image) -> Vec<BrokerId> {
+    image.unheard().iter().copied().filter(|&it| !image.is_live(it)).collect()
 }
 
 fn cramped_logs(image: &Image) -> impl Iterator<Item = String> {
@@ -138,9 +145,9 @@ pub fn list(from: Viewpoint<'_>, partitions: Counts, brokers: &[BrokerStatus]) -
         return findings;
     }
 
-    if from.cannot_commit {
+    if let Some(controller) = from.quorum.controller.filter(|_| from.cannot_commit) {
         found(
-            format!("the voters answer broker {}, the controller, but too few store its decisions", from.me),
+            format!("the voters answer broker {controller}, the controller, but too few store its decisions"),
             "Read the voters' logs, and look at their disks.",
         );
     }
@@ -167,7 +174,7 @@ pub fn list(from: Viewpoint<'_>, partitions: Counts, brokers: &[BrokerStatus]) -
             "Disks fill meanwhile. Check each topic's retention and cleanup.policy, and `shoal settings`; then run `shoal losses acknowledge`.",
         );
     }
-    let unheard = Vec::from_iter(from.image.unheard().iter().copied().filter(|&it| !from.image.is_live(it)));
+    let unheard = unheard(from.image);
     if !unheard.is_empty() && !losses.are_settings_in_doubt() && partitions.offline == 0 {
         let ids = Vec::from_iter(unheard.iter().map(BrokerId::to_string)).join(" ");
         found(
@@ -439,7 +446,26 @@ pub fn list(from: Viewpoint<'_>, partitions: Counts, brokers: &[BrokerStatus]) -
     if let Some(what) = topics_without_spare(from.image) {
         found(format!("{what} {}", words::STOPS_IN_A_RESTART), words::AGAINST_STOPS_IN_A_RESTART);
     }
+    if let Some(what) = partitions_in_too_few_racks(from.image) {
+        found(
+            format!("the replicas of {what} were placed by hand, and could be in more racks"),
+            "One rack's loss may stop their writes. `shoal topic move` spreads them.",
+        );
+    }
     findings
+}
+
+/// The balancer spreads all others by itself.
+fn partitions_in_too_few_racks(image: &Image) -> Option<String> {
+    let racks = Racks::of(image);
+    let pinned = image
+        .topics()
+        .flat_map(|topic| topic.pinned.iter().map(|&index| PartitionId { topic: topic.id, index }));
+    let is_crowded = |id: &PartitionId| {
+        image.partition(*id).is_some_and(|it| !racks.crowdings(&Vec::from_iter(it.destination())).is_empty())
+    };
+    let crowded = Vec::from_iter(pinned.filter(is_crowded));
+    (!crowded.is_empty()).then(|| words::partitions(image, &crowded))
 }
 
 /// A topic of one replica surprises nobody by stopping, and neither does any topic of a cluster that has no third broker.
