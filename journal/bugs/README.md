@@ -3,7 +3,7 @@
 Each has a file that tells how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. A bug's kind is (A) lost data, (B) a wrong answer,
 (C) a crash or hang, (D) a security hole, or (E) another broken promise. What is left of each is under [Known issues](../../docs/known-issues.md).
 
-## Fixed (905)
+## Fixed (925)
 
 - **Lost data:** [a-seed-outvotes-a-survivor](a-seed-outvotes-a-survivor.md), [abandoned-request](abandoned-request.md),
   [another-kafka-brokers-retention-empties-the-copy](another-kafka-brokers-retention-empties-the-copy.md),
@@ -72,6 +72,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [keep-deletes-the-newer-of-two-backups](keep-deletes-the-newer-of-two-backups.md), [keyless-kafkajs-loses-records](keyless-kafkajs-loses-records.md),
   [killed-in-recovery](killed-in-recovery.md), [lagging-follower-of-kafka-hides-confirmed-output](lagging-follower-of-kafka-hides-confirmed-output.md),
   [last-count-of-frames-is-lost](last-count-of-frames-is-lost.md), [last-decision-goes-unseen](last-decision-goes-unseen.md),
+  [last-delivery-follows-another-bad-job](last-delivery-follows-another-bad-job.md),
   [last-releases-tool-promotes-past-the-safe-commit](last-releases-tool-promotes-past-the-safe-commit.md),
   [last-second-cut-without-alarm](last-second-cut-without-alarm.md), [last-write-damaged](last-write-damaged.md),
   [late-abort-through-haproxy-tears-a-confirmed-commit](late-abort-through-haproxy-tears-a-confirmed-commit.md), [late-mount](late-mount.md),
@@ -554,9 +555,9 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [monitor-makes-a-promotion-refuse](monitor-makes-a-promotion-refuse.md), [monitor-rewinds-a-transactional-member](monitor-rewinds-a-transactional-member.md),
   [move-ends-below-minimum](move-ends-below-minimum.md), [narrow-link-is-found-late](narrow-link-is-found-late.md),
   [needed-follower-yet-healthy](needed-follower-yet-healthy.md), [needless-hang-ups](needless-hang-ups.md), [never-catches-up](never-catches-up.md),
-  [newcomer-is-taken-for-a-copy](newcomer-is-taken-for-a-copy.md), [object-alarm-outlasts-short-epochs](object-alarm-outlasts-short-epochs.md),
-  [old-binary-opens-a-raised-folder](old-binary-opens-a-raised-folder.md), [old-handshake-cannot-log-in](old-handshake-cannot-log-in.md),
-  [older-object-keeps-records-before-its-base](older-object-keeps-records-before-its-base.md),
+  [new-connections-are-refused-after-a-fence](new-connections-are-refused-after-a-fence.md), [newcomer-is-taken-for-a-copy](newcomer-is-taken-for-a-copy.md),
+  [object-alarm-outlasts-short-epochs](object-alarm-outlasts-short-epochs.md), [old-binary-opens-a-raised-folder](old-binary-opens-a-raised-folder.md),
+  [old-handshake-cannot-log-in](old-handshake-cannot-log-in.md), [older-object-keeps-records-before-its-base](older-object-keeps-records-before-its-base.md),
   [one-doubtful-retry-passes-for-an-eviction](one-doubtful-retry-passes-for-an-eviction.md),
   [one-refused-record-fails-all-later-transactions](one-refused-record-fails-all-later-transactions.md),
   [open-transaction-stops-a-second-standby](open-transaction-stops-a-second-standby.md), [overloaded-proxy](overloaded-proxy.md),
@@ -643,11 +644,10 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [refused-voter-cannot-stand-in](refused-voter-cannot-stand-in.md), [two-of-three-return-in-vain](two-of-three-return-in-vain.md),
   [wiped-plus-dead-stops](wiped-plus-dead-stops.md).
 
-## There was no time for these (50)
+## There was no time for these (42)
 
 - **Lost data:** [clone-with-its-memory-is-the-original](clone-with-its-memory-is-the-original.md),
   [given-up-change-undoes-a-later-one](given-up-change-undoes-a-later-one.md),
-  [last-delivery-follows-another-bad-job](last-delivery-follows-another-bad-job.md),
   [position-without-an-epoch-skips-new-records](position-without-an-epoch-skips-new-records.md),
   [reverted-machine-stays-trusted](reverted-machine-stays-trusted.md), [rollback-unseen](rollback-unseen.md),
   [send-straddles-a-gateway-that-returns](send-straddles-a-gateway-that-returns.md),
@@ -670,11 +670,13 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [demoted-leader-returns-beside-a-fenced-follower](demoted-leader-returns-beside-a-fenced-follower.md),
   [erasure-misses-its-deadline-among-many-logs](erasure-misses-its-deadline-among-many-logs.md), [frozen-rack-loses-leaders](frozen-rack-loses-leaders.md),
   [innocent-connections-are-closed](innocent-connections-are-closed.md), [kafkajs-reads-across-racks](kafkajs-reads-across-racks.md),
-  [large-batches-outlast-narrow-links](large-batches-outlast-narrow-links.md), [late-answers-pass-for-healthy](late-answers-pass-for-healthy.md),
-  [newcomer-waits-behind-a-flood](newcomer-waits-behind-a-flood.md), [overload-on-far-links-stops-light-writers](overload-on-far-links-stops-light-writers.md),
+  [kafkajs-waits-for-its-idle-fetchers](kafkajs-waits-for-its-idle-fetchers.md), [large-batches-outlast-narrow-links](large-batches-outlast-narrow-links.md),
+  [late-answers-pass-for-healthy](late-answers-pass-for-healthy.md), [newcomer-waits-behind-a-flood](newcomer-waits-behind-a-flood.md),
+  [overload-on-far-links-stops-light-writers](overload-on-far-links-stops-light-writers.md),
   [refused-first-batch-is-forgotten-in-a-restart](refused-first-batch-is-forgotten-in-a-restart.md),
   [restless-producer-of-kafka-stops-cuts](restless-producer-of-kafka-stops-cuts.md),
-  [slow-journal-costs-a-follower-its-place](slow-journal-costs-a-follower-its-place.md), [stock-clients-wait-a-minute](stock-clients-wait-a-minute.md).
+  [slow-journal-costs-a-follower-its-place](slow-journal-costs-a-follower-its-place.md),
+  [slow-transaction-of-kafkajs-never-commits](slow-transaction-of-kafkajs-never-commits.md), [stock-clients-wait-a-minute](stock-clients-wait-a-minute.md).
 
 ## No test shows these yet (31)
 

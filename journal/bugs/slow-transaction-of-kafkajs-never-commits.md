@@ -1,6 +1,6 @@
 # slow-transaction-of-kafkajs-never-commits
 
-**Status:** open. **Kind:** E.
+**Status:** open, no time. **Kind:** E.
 
 **Feature:** transactions. **Title:** After one abort, KafkaJS can never commit a transaction that pauses for two minutes.
 
