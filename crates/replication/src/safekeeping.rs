@@ -7,7 +7,7 @@
 //! its caller is run again when that is done.
 
 use shoal_base::{LeaderEpoch, Offset, PartitionId, mark};
-use shoal_metadata::Image;
+use shoal_metadata::{Image, Partition, Topic};
 use shoal_storage::{Certainty, Log, Parting};
 
 use crate::context::Context;
@@ -28,6 +28,32 @@ pub fn may_cut(cx: &mut Context, id: PartitionId, parting: Parting) -> bool {
         }
         (_, None) => true,
     }
+}
+
+/// For a replica that is about to lead after lost decisions or an override.
+///
+/// A leader that has been deposed unawares lacks its successor's markers, so a batch of a producer's next transaction joins the
+/// one that it still has open. Nothing in the batch shows that, and the earlier commit would take it along. So a log that may
+/// hold such a batch is cut before it. This replica has had no part in acknowledging anything from there on.
+pub fn may_lead(cx: &mut Context, id: PartitionId, partition: &Partition) -> bool {
+    let (log, history) = (cx.log(id), cx.image.election_history(id));
+    let agreed = log.agreed_epoch();
+    let Some(history) = history.filter(|it| it.may_have_changed_after(agreed)) else { return true };
+    // A mirror writes its source's markers in their places.
+    let is_mirrored = cx.image.topic(id.topic).is_some_and(Topic::is_mirrored);
+    let Some(from) = log.first_unsettled_in_transaction().filter(|_| !is_mirrored) else { return true };
+    let writer = log.epoch_entry_at(from).and_then(|it| it.writer);
+    let may_have_written = history.given_up_from(agreed).is_some()
+        || writer.is_none_or(|it| it == cx.me.incarnation || cx.disk.store.follows_run(it));
+    // A follower has it only if the others could store that marker without it and its leader.
+    if !may_have_written && partition.replicas.len() < 2 + partition.lowest_min_isr() {
+        return true;
+    }
+    let is_kept = cx.disk.store.set_aside(id, from, Certainty::Unconfirmed);
+    if is_kept {
+        cx.disk.store.truncate(id, from);
+    }
+    is_kept
 }
 
 /// For the whole log of a removed replica. If a reverted machine may have written its offsets again, the epoch entries do not show

@@ -9,20 +9,20 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::io::{self, ErrorKind};
 use std::mem;
-use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use rustc_hash::FxHashSet;
-use shoal_base::{Moment, Offset, PartitionId, Threshold, threshold};
+use shoal_base::{Moment, PartitionId, Threshold, threshold};
 use shoal_disk::{Disk, Reserve, is_full};
 
 use crate::bookmark::Bookmark;
 use crate::bundle::{self, Bundle, Unbundling, View};
 use crate::checkpoint::{self, Checkpoint};
-use crate::segment::{FileId, Piece, Segment, Slices, WriteBack, blames_the_file, make_holes};
+use crate::segment::{FileId, Holes, Piece, Segment, Slices, WriteBack, blames_the_file};
 use crate::sync_watermark::SyncWatermark;
 use crate::trouble::Trouble;
-use crate::wal::{Border, Wipe};
+use crate::wal::{Border, SharedFile, Wipe};
 
 const CHECKPOINT_STEPS_A_ROUND: Threshold<usize> =
     threshold!("storage: steps of a checkpoint in a round", 16, 1);
@@ -36,8 +36,8 @@ pub(crate) enum Garbage {
     File(String),
     /// What a closed segment's file holds beyond this size.
     End(FileId, u64),
-    /// What these batches of a segment take in shared files. Recovery must no longer replay them.
-    SharedBatches(Segment, Range<Offset>),
+    /// What some segments' batches take in this shared file. Recovery must no longer replay that.
+    SharedBatches(Arc<Holes>, SharedFile),
 }
 
 impl Garbage {
@@ -47,10 +47,8 @@ impl Garbage {
 
     pub fn partition(&self) -> Option<PartitionId> {
         match self {
-            Self::Segment(file) | Self::End(file, _) | Self::SharedBatches(Segment { file, .. }, _) => {
-                Some(file.partition)
-            }
-            Self::File(_) => None,
+            Self::Segment(file) | Self::End(file, _) => Some(file.partition),
+            Self::File(_) | Self::SharedBatches(..) => None,
         }
     }
 }
@@ -420,8 +418,8 @@ impl Step {
                 .open_existing(&file.log_name())
                 .and_then(|file| file.resize(*size))
                 .or_else(unless_corrupt),
-            Self::Remove(Garbage::SharedBatches(segment, offsets)) => {
-                make_holes(disk, *segment, offsets.clone());
+            Self::Remove(Garbage::SharedBatches(holes, file)) => {
+                holes.make_in(disk, *file);
                 Ok(())
             }
             Self::Remove(Garbage::Segment(file)) => {

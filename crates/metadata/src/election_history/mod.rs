@@ -150,6 +150,11 @@ impl ElectionHistory {
         self.after(epoch).any(|it| matches!(it, Recovery::Override { .. }))
     }
 
+    /// By an override, or by decisions that were lost.
+    pub fn may_have_changed_after(&self, epoch: Option<LeaderEpoch>) -> bool {
+        self.after(epoch).any(Recovery::may_change_history)
+    }
+
     pub fn has_take_over_after(&self, epoch: Option<LeaderEpoch>) -> bool {
         self.after(epoch).any(Recovery::is_take_over)
     }

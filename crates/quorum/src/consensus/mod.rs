@@ -281,6 +281,8 @@ impl Consensus {
             Some(peer) if peer.sender == from => return peer.heard = now,
             // A second process that was given a live voter's id must not displace it.
             Some(peer) if peer.sender.address != from.address && now - peer.heard < lately => return,
+            // Nor must a dead run that the log does not know, as after an adoption. One that lives soon learns of our term.
+            Some(peer) if term < self.raft.term && now - peer.heard < lately => return,
             _ => {}
         }
         let peer = Peer {

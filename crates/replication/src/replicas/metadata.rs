@@ -9,7 +9,7 @@ use shoal_storage::{Label, Log};
 use super::Replicas;
 use crate::context::Context;
 use crate::role::Role;
-use crate::safekeeping::{delete_before, is_of_another_topic};
+use crate::safekeeping::{delete_before, is_of_another_topic, may_lead};
 
 impl Replicas {
     /// The first image must hold this run's registration, and come with [`Delta::everything`]. Only such
@@ -132,7 +132,8 @@ impl Replicas {
         if cx.keep_skips(id) {
             self.with_forgotten_skips.insert(id);
         }
-        if !self.meet_tier(id, partition) {
+        let begins_to_lead = partition.leader == Some(cx.me.id) && !self.roles.contains_key(&id);
+        if begins_to_lead && !may_lead(cx, id, partition) || !self.meet_tier(id, partition) {
             return;
         }
         let cx = &mut self.cx;

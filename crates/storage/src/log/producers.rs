@@ -478,6 +478,11 @@ impl Producers {
     }
 
     /// Where the producer's last batch ends.
+    /// Where the producer's first batch begins that is beyond this offset, which must not be below the high watermark.
+    pub fn first_from(&self, producer: i64, from: Offset) -> Option<Offset> {
+        self.known.get(producer)?.sent.iter().map(|it| it.base_offset).find(|&it| it >= from)
+    }
+
     pub fn end_of(&self, producer: i64) -> Option<Offset> {
         self.known.get(producer).map(Producer::end_offset)
     }

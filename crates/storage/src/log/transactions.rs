@@ -381,6 +381,16 @@ impl Log {
         unstable.map_or(self.committed(), |&first| first.clamp(self.start(), self.committed()))
     }
 
+    /// The first batch that has joined an open transaction, and is not known to be committed.
+    pub fn first_unsettled_in_transaction(&self) -> Option<Offset> {
+        let later_batch = |(&producer, open): (&i64, &OpenTransaction)| {
+            self.state
+                .producers
+                .first_from(producer, self.saved_commit().max(self.start()).max(open.first + 1))
+        };
+        self.transactions().open.iter().filter_map(later_batch).min()
+    }
+
     /// Retention goes no further than here, where the first transaction begins that is not stable and may yet commit.
     pub fn spared_from(&self) -> Offset {
         let Transactions { unstable, aborted, .. } = self.transactions();

@@ -25,7 +25,7 @@ use shoal_base::{Batch, BatchHeader, ClusterTime, Offset, PartitionId, TopicId, 
 use shoal_disk::Disk;
 
 use self::entry::{POINTED, Sealing};
-pub(crate) use self::holes::make_holes;
+pub(crate) use self::holes::Holes;
 pub(crate) use self::index::Point;
 pub(crate) use self::remains::keep_bytes;
 pub(crate) use self::salvage::salvage;

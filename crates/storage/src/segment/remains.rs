@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
+use std::ops::ControlFlow;
 use std::ops::Range;
 
 use shoal_base::Batch;
@@ -33,7 +34,10 @@ pub(crate) fn keep_bytes(disk: &dyn Disk, segment: Segment, flaw: &Flaw, name: &
     }
     let mut spots = Vec::new();
     match Scan::new(disk, segment.up_to(end), start, i64::MIN) {
-        Ok(scan) => scan.visit_pointers(|spot, len| spots.push((spot, len))),
+        Ok(scan) => scan.visit_pointers(|_, spot, len| {
+            spots.push((spot, len));
+            ControlFlow::Continue(())
+        }),
         Err(ScanError::Passing(error)) => return Err(Trouble::Passing(error)),
         Err(ScanError::Damaged(_)) => {}
     }

@@ -2,7 +2,7 @@
 
 use std::io::{self, ErrorKind};
 use std::num::NonZeroU32;
-use std::ops::Range;
+use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
 
 use bytes::{Buf, Bytes};
@@ -248,11 +248,12 @@ impl<'a> Scan<'a> {
         }
     }
 
-    /// Tells where each batch that is in a shared file lies, and its size, without reading it. It stops at damage.
-    pub fn visit_pointers(mut self, mut visit: impl FnMut(Spot, usize)) {
+    /// Tells of each batch that is in a shared file an offset from which a scan finds it, where it lies, and its size, without
+    /// reading it. It stops at damage.
+    pub fn visit_pointers(mut self, mut visit: impl FnMut(Offset, Spot, usize) -> ControlFlow<()>) {
         let mut pass = |scan: &mut Self, size| {
-            visit(spot_of(&scan.ahead[scan.sealing.seal_len()..]).ok_or(Fault::Bad)?, size);
-            Ok(None)
+            let spot = spot_of(&scan.ahead[scan.sealing.seal_len()..]).ok_or(Fault::Bad)?;
+            visit(scan.offset, spot, size).continue_value().map(|()| None).ok_or(Fault::Bad)
         };
         while let Ok(Some(_)) = self.next_with(&mut pass) {}
     }

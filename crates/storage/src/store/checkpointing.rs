@@ -165,7 +165,9 @@ impl Store {
         self.note_checkpoint_for_transfers();
         let with_holes = BTreeSet::from_iter(self.checkpoints.holes_next.iter().map(|it| it.file));
         self.background.remove(freed.iter().filter(|it| !with_holes.contains(&it.file)).map(Garbage::of));
-        mem::take(&mut self.checkpoints.holes_next).into_iter().for_each(|it| self.remove_with_holes(it));
+        let removed = mem::take(&mut self.checkpoints.holes_next);
+        self.make_holes(&removed, SharedFile(u32::MAX));
+        self.remove_when_synced(removed.iter().map(Garbage::of));
         self.sharing.replayed_from = self.sharing.open_from;
         self.sweep.touched |= self.seat.has_shared_files || self.erasures.is_running();
     }

@@ -69,6 +69,8 @@ pub(super) struct Amounts {
     pub unflushed: u64,
     pub flushing: u64,
     pub cached: u64,
+    /// The logs that have batches of the first two kinds.
+    pub tails: u64,
     pub producers: TierBytes,
     pub producers_saved: u64,
     /// What the buffers of loads have grown by.
@@ -86,6 +88,7 @@ impl Amounts {
             logs: with(self.logs, other.logs),
             unflushed: with(self.unflushed, other.unflushed),
             flushing: with(self.flushing, other.flushing),
+            tails: with(self.tails, other.tails),
             cached: with(self.cached, other.cached),
             producers: self.producers.combine(other.producers, with),
             producers_saved: with(self.producers_saved, other.producers_saved),
@@ -129,6 +132,8 @@ pub(super) struct Common {
 pub(super) struct State {
     pub wal: Wal,
     pub sync_watermark: SyncWatermark,
+    /// Those of which this run is a verified restart.
+    pub earlier_runs: Vec<shoal_base::Incarnation>,
     pub bundled: Table,
     pub measures: Measures,
     pub timers: Timers,
@@ -178,6 +183,7 @@ impl Common {
         let state = State {
             wal,
             sync_watermark: SyncWatermark::default(),
+            earlier_runs: Vec::new(),
             bundled,
             measures,
             timers: Timers::default(),
@@ -330,6 +336,7 @@ impl Store {
             logs: self.logs.len() as u64,
             unflushed: self.tails.unflushed,
             flushing: self.tails.flushing_weight,
+            tails: self.tails.count(),
             cached: self.tails.cached_weight,
             producers: self.producers.used,
             producers_saved: self.producers.most_saved,

@@ -13,7 +13,7 @@
 //! Meanwhile retention takes much of what it would have copied.
 //! The keeper takes it through its stages, and every store copies its own segments.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use shoal_base::{ClusterTime, Moment, Offset, PartitionId, mark};
@@ -24,6 +24,9 @@ use crate::bundle::Bundle;
 use crate::log::Log;
 use crate::segment::{FileId, Segment};
 use crate::wal::{Border, SharedFile, Tally};
+
+/// However little a log holds, its copy takes a job, two files and their syncs.
+const WORK_FOR_A_LOG: Duration = Duration::from_millis(4);
 
 #[derive(Default)]
 pub(super) struct Erasures {
@@ -59,6 +62,8 @@ struct Copying {
     is_due: bool,
     /// A copy that fails is left to the next erasure.
     tried: BTreeSet<FileId>,
+    /// What the last look at all logs has found.
+    listed: VecDeque<FileId>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -146,10 +151,12 @@ impl Store {
     }
 
     /// Returns when to look again. A third of the deadline is for gathering deletions, a third for retention to take what
-    /// it will, and a third for the work.
+    /// it will, and a third for the work. With very many logs the work gets more, or all.
     pub(super) fn review_erasure(&mut self, now: Moment, time: ClusterTime) -> Option<Duration> {
         let since_ms = self.erasures.since_ms().filter(|_| self.seat.is_keeper());
-        let (since_ms, third) = (since_ms?, self.erasures.deadline? / 3);
+        let (since_ms, deadline) = (since_ms?, self.erasures.deadline?);
+        let work = WORK_FOR_A_LOG.saturating_mul(self.count_of_logs() as u32);
+        let third = (deadline / 3).min(deadline.saturating_sub(work) / 2);
         let waited = Duration::from_millis(time.uptime_ms.cast_unsigned().saturating_sub(since_ms));
         let left_of = |wait: Duration| Some(wait.saturating_sub(waited)).filter(|it| !it.is_zero());
         if let Some(erasure) = &self.erasures.running {
@@ -189,8 +196,13 @@ impl Store {
     pub(super) fn join_erasure(&mut self, shared_before: SharedFile) {
         let cut = self.logs.iter().filter(|(_, log)| log.hides_records());
         let starts = cut.map(|(&id, log)| (id, log.start())).collect();
-        self.erasures.copying =
-            Some(Copying { shared_before, starts, is_due: false, tried: BTreeSet::new() });
+        self.erasures.copying = Some(Copying {
+            shared_before,
+            starts,
+            is_due: false,
+            tried: BTreeSet::new(),
+            listed: VecDeque::new(),
+        });
     }
 
     /// One log's part in [`Erasures::bytes_to_copy`].
@@ -245,18 +257,26 @@ impl Store {
 
     /// To be asked only between two passes.
     pub(super) fn next_segment_to_erase(&mut self, now: Moment) -> Option<FileId> {
-        let copying = self.erasures.copying.as_ref().filter(|copying| copying.is_due)?;
-        let may_copy = |it: &&Segment| !copying.tried.contains(&it.file) && self.copy_would_fit(it);
-        let next = self.segments_to_copy(copying).find(may_copy).map(|segment| segment.file);
+        let mut copying = self.erasures.copying.take_if(|copying| copying.is_due)?;
+        let next = self.next_listed(&mut copying).or_else(|| {
+            let untried = self.segments_to_copy(&copying).filter(|it| !copying.tried.contains(&it.file));
+            copying.listed = untried.map(|it| it.file).collect();
+            self.next_listed(&mut copying)
+        });
         if let Some(file) = next {
             mark!("storage: an erasure copies a segment");
-            self.erasures.copying.as_mut()?.tried.insert(file);
+            copying.tried.insert(file);
+            self.erasures.copying = Some(copying);
             return next;
         }
-        let left = self.segments_to_copy(copying).next().map(|segment| segment.file);
-        (self.erasures.copying, self.erasures.bytes_to_copy) = (None, 0);
+        let left = self.segments_to_copy(&copying).next().map(|segment| segment.file);
+        self.erasures.bytes_to_copy = 0;
         self.tell_keeper(now, News::Copied { left });
         None
+    }
+
+    fn next_listed(&self, copying: &mut Copying) -> Option<FileId> {
+        std::iter::from_fn(|| copying.listed.pop_front()).find(|&file| self.can_copy(file))
     }
 
     pub(super) fn note_copied_store(&mut self, left: Option<FileId>) {

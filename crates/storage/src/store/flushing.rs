@@ -29,6 +29,8 @@ struct Flushed {
 pub(super) struct Tails {
     /// The sum of their weights.
     pub unflushed: u64,
+    /// Of those that have any weight.
+    unflushed_count: u64,
     /// The logs that the next rounds flush, until they have freed so much more.
     pub planned: VecDeque<PartitionId>,
     to_free: u64,
@@ -45,6 +47,16 @@ pub(super) struct Tails {
 }
 
 impl Tails {
+    pub fn note_weight(&mut self, before: u64, after: u64) {
+        self.unflushed = self.unflushed - before + after;
+        self.unflushed_count = self.unflushed_count - u64::from(before > 0) + u64::from(after > 0);
+    }
+
+    /// How many pieces are yet to be written, if no more is appended.
+    pub fn count(&self) -> u64 {
+        self.unflushed_count + self.flushing.len() as u64
+    }
+
     pub fn note_departure(&mut self) {
         self.departed = self.flushing.len();
     }
@@ -82,6 +94,11 @@ impl Tails {
 }
 
 impl Store {
+    pub(super) fn recount_tails(&mut self) {
+        (self.tails.unflushed, self.tails.unflushed_count) = (0, 0);
+        self.logs.values().for_each(|log| self.tails.note_weight(0, log.tail.weight()));
+    }
+
     /// For all stores. It grows with the number of logs, or else each flush would take a batch or two.
     pub(super) fn most_unflushed(&self) -> u64 {
         let least = self.limits.unflushed;
@@ -160,7 +177,7 @@ impl Store {
             log.flushed_before_checkpoint = self.checkpoints.begun + 1;
         }
         self.sweep.touched = true;
-        tails.unflushed -= weight;
+        tails.note_weight(before, log.tail.weight());
         tails.note_flush(Flushed { id, from, end: flushed_end(log), weight });
         let bytes = pieces.iter().map(|piece| piece.len as u64).sum();
         pieces.into_iter().for_each(|piece| self.hand_in(piece));

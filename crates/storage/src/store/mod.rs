@@ -521,11 +521,11 @@ impl Store {
             log.apply(change);
             return Vec::new();
         }
-        self.tails.unflushed -= log.tail.weight();
+        let weight_before = log.tail.weight();
         self.producers.used -= log.producer_bytes();
         let had_records = log.start() < log.end();
         let useless = log.apply(change);
-        self.tails.unflushed += log.tail.weight();
+        self.tails.note_weight(weight_before, log.tail.weight());
         self.producers.used += log.producer_bytes();
         // A new copy's first batch may begin before its start.
         if !had_records
@@ -577,7 +577,7 @@ impl Store {
         }
         self.sweep.touched |= useless.iter().any(|segment| segment.shared.is_some());
         let (with_holes, plain): (Vec<_>, _) = useless.into_iter().partition(|it| self.should_make_holes(it));
-        self.checkpoints.awaiting_holes.extend(with_holes);
+        self.room.removed.extend(with_holes);
         plain.iter().map(Garbage::of).collect()
     }
 

@@ -128,7 +128,7 @@ impl Store {
         store.background.begin_bundles_at(first_bundle);
         let disk = &View { disk, table: &table };
         let with_gaps = BTreeSet::from_iter(disk.with_gaps()?);
-        store.tails.unflushed = store.logs.values().map(|log| log.tail.weight()).sum();
+        store.recount_tails();
         store.recount_producers();
         store.producers.most_saved = store.producers.used.total();
         let provenances = provenances.into_iter().map(|(id, it)| (id, Change::Provenance(it.into())));
@@ -239,8 +239,14 @@ impl Store {
     pub fn begin_run(&mut self, disk: &dyn Disk, run: Incarnation) -> io::Result<Vec<Incarnation>> {
         let is_sound = !self.logs.values().any(|log| log.is_damaged());
         let (sync_watermark, earlier) = SyncWatermark::begin(disk, run, self.frames(), is_sound)?;
-        self.seat.lock().sync_watermark = sync_watermark;
+        let mut state = self.seat.lock();
+        (state.sync_watermark, state.earlier_runs) = (sync_watermark, earlier.clone());
         Ok(earlier)
+    }
+
+    /// Whether [`Self::begin_run`] has named it.
+    pub fn follows_run(&self, run: Incarnation) -> bool {
+        self.seat.lock().earlier_runs.contains(&run)
     }
 
     /// Blocks. It is for a clean stop, after which damage to the last write cannot pass for a write that was torn.

@@ -186,8 +186,11 @@ impl Store {
     /// Lets a repair pass over offsets that no replica has, if their segment has other damage. If they are `given_up`, it
     /// fills them with empty batches, so that readers and new replicas get past them.
     pub fn step_over(&mut self, now: Moment, id: PartitionId, lost: &[Range<Offset>], given_up: bool) {
-        let is_lost =
-            |it: &Range<Offset>| lost.iter().any(|lost| lost.start <= it.start && it.end <= lost.end);
+        // Another replica's damage may have parts where ours is one range, and each part is lost by itself.
+        let is_lost = |it: &Range<Offset>| {
+            let beyond = |at: &Offset| lost.iter().find(|lost| lost.contains(at)).map(|lost| lost.end);
+            std::iter::successors(Some(it.start), beyond).any(|at| at >= it.end)
+        };
         for Range { start, end } in self.wanted_patches(id) {
             let Some(lost) = lost.iter().find(|lost| lost.contains(&start)) else { continue };
             let log = &self.logs[&id];

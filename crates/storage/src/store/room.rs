@@ -5,6 +5,7 @@
 //! program fills to the last byte can still store what was taken in, record a deletion, and take a checkpoint.
 
 use std::io;
+use std::sync::Arc;
 
 use shoal_base::{Moment, Offset, PartitionId, mark};
 use shoal_disk::{BLOCK, Disk, Reserve};
@@ -12,10 +13,8 @@ use shoal_disk::{BLOCK, Disk, Reserve};
 use super::Store;
 use crate::background::Garbage;
 use crate::limits::Limits;
-use crate::segment::Segment;
-
-/// Of a segment's batches in shared files, so many bytes are freed in one step.
-const HOLES_A_STEP: u64 = 4 << 20;
+use crate::segment::{Holes, Segment};
+use crate::wal::SharedFile;
 
 /// Of the whole folder, as any store last found them.
 #[derive(Clone, Copy)]
@@ -50,11 +49,13 @@ pub(super) struct Room {
     pub measure_at: Option<Moment>,
     /// Whether records were deleted that the WAL's files may still hold. Other stores pass it on to the keeper.
     pub has_deleted: bool,
+    /// Segments that have been removed since the last round, and are to have holes made.
+    pub removed: Vec<Segment>,
 }
 
 impl Room {
     pub fn with(measures: Measures) -> Self {
-        Self { measures, measure_at: None, has_deleted: false }
+        Self { measures, measure_at: None, has_deleted: false, removed: Vec::new() }
     }
 }
 
@@ -125,8 +126,9 @@ impl Store {
     /// What the store may yet write if it takes in no more records.
     fn room_needed(&self) -> u64 {
         let (batches, others) = (self.without_segment(), &self.seat.others);
-        // Each log that is flushed may begin a block of its segment and one of its index.
-        let blocks = (2 * BLOCK as u64 * self.count_of_logs()).min(batches);
+        // Each log that is flushed may begin a block of its segment, however little it has. With more it begins one of its index.
+        let blocks = BLOCK as u64 * (others.tails + self.tails.count())
+            + (BLOCK as u64 * self.count_of_logs()).min(batches);
         // A checkpoint is kept twice, and encodes a producer in under half of its memory.
         let new_producers =
             self.producer_bytes().saturating_sub(others.producers_saved + self.producers.most_saved);
@@ -176,19 +178,33 @@ impl Store {
 
     /// A shared file goes only once no segment points into it, and moving the last few out takes room. So where
     /// room is short, a segment that is removed first has holes made where its batches lie in those files.
-    /// That must wait for a checkpoint, since until then recovery may replay them.
     pub(super) fn should_make_holes(&self, segment: &Segment) -> bool {
         let shared_bytes = || self.seat.lock().shared_files.values().map(|it| it.size).sum::<u64>();
-        segment.shared.is_some() && !self.background.is_stuck() && !self.has_room_for(shared_bytes() / 4)
+        segment.shared.is_some() && (self.is_stuck() || !self.has_room_for(shared_bytes() / 4))
     }
 
-    pub(super) fn remove_with_holes(&mut self, segment: Segment) {
+    /// Holes in the files that recovery may replay must wait for a checkpoint, which may be waiting for room. So nothing else
+    /// waits with them: a segment is kept for its pointers only if those stand for more than its own file takes.
+    pub(super) fn free_removed_segments(&mut self) {
+        let (removed, replayed_from) = (std::mem::take(&mut self.room.removed), self.sharing.replayed_from);
+        self.make_holes(&removed, replayed_from);
+        let is_kept = |segment: &Segment| {
+            segment.shared.is_some_and(|it| it.last >= replayed_from && it.bytes >= segment.size)
+        };
+        let (kept, spent): (Vec<_>, Vec<_>) = removed.into_iter().partition(is_kept);
+        self.checkpoints.awaiting_holes.extend(kept);
+        self.remove_when_synced(spent.iter().map(Garbage::of));
+    }
+
+    /// Recovery must not replay the segments' batches in the files before that one.
+    pub(super) fn make_holes(&mut self, segments: &[Segment], before: SharedFile) {
+        let spans = segments.iter().filter_map(|it| Some((it.shared?.first, it.shared?.last)));
+        let Some((first, last)) = spans.reduce(|a, b| (a.0.min(b.0), a.1.max(b.1))) else { return };
         mark!("storage: a removed segment's batches are punched out of shared files");
-        let steps = segment.shared.map_or(0, |shared| shared.bytes / HOLES_A_STEP) + 1;
-        let stride = segment.base.abs_diff(segment.end).div_ceil(steps).max(1) as usize;
-        let part = |from: i64| Garbage::SharedBatches(segment, from..from.saturating_add(stride as i64));
-        self.remove_when_synced((segment.base..segment.end).step_by(stride).map(part));
-        self.remove_when_synced([Garbage::of(&segment)]);
+        let (holes, end) = (Arc::new(Holes::of(segments)), before.0.min(last.0 + 1));
+        self.remove_when_synced(
+            (first.0..end).map(|it| Garbage::SharedBatches(Arc::clone(&holes), SharedFile(it))),
+        );
     }
 }
 

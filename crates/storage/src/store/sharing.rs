@@ -4,7 +4,7 @@
 //! No byte is copied twice, so at worst this costs what never sharing would have.
 //! A file may hold batches of every store, so each has a *claim* on it, and the last to release that removes it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -163,8 +163,8 @@ impl Store {
         }
     }
 
-    /// Gives up the files that this store does not need, and returns a segment that is worth copying.
-    pub(super) fn sweep_shared_files(&mut self, now: Moment) -> Option<FileId> {
+    /// Gives up the files that this store does not need, and returns the segments that are worth copying.
+    pub(super) fn sweep_shared_files(&mut self, now: Moment) -> Option<VecDeque<FileId>> {
         let (me, before) = (self.seat.index, self.sharing.replayed_from);
         let copy =
             |state: &mut State| Vec::from_iter(state.shared_files.range(..before).map(|(&a, &b)| (a, b)));
@@ -198,9 +198,10 @@ impl Store {
                 .filter(|(store, it)| *store != me && it.live.contains_key(&emptiest));
             holders.for_each(|(store, _)| self.tell(now, store, News::Sweep));
         }
-        let mut sound = self.logs.values().filter(|log| !log.is_damaged()).flat_map(|log| log.segments());
+        let sound = self.logs.values().filter(|log| !log.is_damaged()).flat_map(|log| log.segments());
         let pins = |segment: &&Segment| segment.shared.is_some_and(|it| it.files().contains(&emptiest));
-        sound.find(pins).filter(|it| self.copy_would_fit(it)).map(|segment| segment.file)
+        let fitting = sound.filter(pins).take_while(|it| self.copy_would_fit(it));
+        Some(fitting.map(|segment| segment.file).collect())
     }
 
     fn file_worth_emptying(
@@ -236,8 +237,16 @@ impl Store {
     }
 
     /// A copy that filled the disk would stop the writes, be given up, and begin again.
-    pub(super) fn copy_would_fit(&self, segment: &Segment) -> bool {
+    fn copy_would_fit(&self, segment: &Segment) -> bool {
         self.has_room_for(2 * segment.bytes() + self.limits.margin)
+    }
+
+    /// Of a segment that was listed a while ago.
+    pub(super) fn can_copy(&self, file: FileId) -> bool {
+        self.logs
+            .get(&file.partition)
+            .and_then(|log| log.segment(file))
+            .is_some_and(|it| self.copy_would_fit(it))
     }
 }
 

@@ -42,7 +42,7 @@ impl Store {
             stores[owner(id)].logs.entry(id).insert_entry(log);
         }
         for store in stores.iter_mut().rev() {
-            store.tails.unflushed = store.logs.values().map(|log| log.tail.weight()).sum();
+            store.recount_tails();
             store.recount_producers();
             store.producers.most_saved = saved.min(store.producers.used.total());
             saved -= store.producers.most_saved;
@@ -66,8 +66,7 @@ impl Store {
         self.upkeep.take_over_from(&mut first.upkeep, is_ours);
         self.tails.take_over_from(&mut first.tails, is_ours);
         self.repairing.take_over_from(&mut first.repairing, is_ours);
-        let holes = first.checkpoints.awaiting_holes.extract_if(.., |it| is_ours(it.file.partition));
-        self.checkpoints.awaiting_holes.extend(holes);
+        self.room.removed.extend(first.room.removed.extract_if(.., |it| is_ours(it.file.partition)));
         (self.notices, first.notices) =
             mem::take(&mut first.notices).into_iter().partition(|it| is_ours(it.partition()));
     }

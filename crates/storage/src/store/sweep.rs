@@ -33,8 +33,10 @@ pub(super) struct Sweep {
     running: Option<Running>,
     /// Logs that want a flush or a pass, in turn, each with how far it may be compacted and what it has that was given up.
     pub needy: VecDeque<(PartitionId, Offset, Vec<Skip>)>,
-    /// A segment that is mostly deleted, or that keeps too much of the shared files from being freed.
-    wasteful: Option<FileId>,
+    /// Segments that keep too much of the shared files from being freed, or else one that is mostly deleted.
+    wasteful: VecDeque<FileId>,
+    /// The pass in progress copies the last of those.
+    is_last_wasteful: bool,
     /// Segments whose bytes cannot leave their bundles. Each is copied to a new file, unless a repair does that.
     pub stranded: BTreeSet<FileId>,
     /// The log being compacted. Its pass is in `resting` between two slices.
@@ -187,7 +189,8 @@ impl Store {
         self.thin_producers(time.unix_ms);
         self.recount_producers();
         self.sweep.cramped.retain(|id, _| self.logs.get(id).is_some_and(|log| log.is_compacted()));
-        self.sweep.wasteful = self.sweep_shared_files(now.at).or(wasted);
+        let pinning = self.sweep_shared_files(now.at).filter(|it| !it.is_empty());
+        self.sweep.wasteful = pinning.unwrap_or_else(|| wasted.into_iter().collect());
         self.plan_scrub(now.at);
     }
 
@@ -204,7 +207,7 @@ impl Store {
             let time = self.timekeeper.time(now);
             let kind = if self.sweep.is_next_owed(&self.logs) { Kind::Compaction } else { self.sweep.turn };
             let file = match kind {
-                Kind::Copy => self.sweep.stranded.pop_first().or_else(|| self.sweep.wasteful.take()),
+                Kind::Copy => self.sweep.stranded.pop_first().or_else(|| self.sweep.wasteful.pop_front()),
                 Kind::Erasure => self.next_segment_to_erase(now.at),
                 Kind::Compaction => None,
             };
@@ -215,6 +218,7 @@ impl Store {
             self.sweep.turn = kind.next();
             if let Some(plan) = plan {
                 let id = plan.inputs[0].file.partition;
+                self.sweep.is_last_wasteful = matches!(kind, Kind::Copy) && self.sweep.wasteful.is_empty();
                 self.sweep.compacting = Some(id);
                 self.sweep.resting =
                     Some(Box::new(Pass::new(plan, self.limits, self.upkeep.new_file(id), time)));
@@ -238,7 +242,7 @@ impl Store {
     fn may_begin_pass(&mut self) -> bool {
         let Sweep { wasteful, stranded, needy, .. } = &self.sweep;
         let has_work =
-            wasteful.is_some() || !stranded.is_empty() || !needy.is_empty() || self.erasures.has_to_copy();
+            !wasteful.is_empty() || !stranded.is_empty() || !needy.is_empty() || self.erasures.has_to_copy();
         if !has_work || self.is_full() {
             self.seat.give_up(Chore::Compaction);
             return false;
@@ -333,7 +337,10 @@ impl Store {
         if pass.has_dropped_records() {
             self.note_deletion();
         }
-        self.sweep.wasteful = self.sweep_shared_files(now);
+        // That looks at every log, so other passes leave it to the next sweep, unless they need the files that it frees.
+        if self.sweep.is_last_wasteful || pass.part_end().is_some() {
+            self.sweep.wasteful = self.sweep_shared_files(now).unwrap_or_default();
+        }
         self.sweep.touched = true;
         self.forget_past(id);
         if pass.part_end().is_some() {

@@ -121,6 +121,7 @@ impl Store {
         if self.background.is_in_flight() {
             return None;
         }
+        self.free_removed_segments();
         if self.wal.has_begun() && !self.background.is_stuck() && !self.checkpoints.awaits_border() {
             self.go_on_flushing();
             self.advance_checkpoint(now.at);

@@ -270,3 +270,18 @@ fn a_log_is_verified_on_its_disk_although_it_has_just_been_read() {
     rig.settle();
     assert!(!rig.store.is_verifying(P) && rig.log().is_damaged());
 }
+
+/// Seed 6000922 of 88dcde9e. The leader's damage lay in two segments, so its parts were reported by themselves.
+#[test]
+fn damage_that_is_lost_in_two_parts_is_not_mended_again_and_again() {
+    let (mut rig, _, batches) = twins();
+    let (name, stored) = (rig.segment_files().remove(0).0, stored(&batches[0]));
+    [3, 4].into_iter().for_each(|offset| rig.disk.flip_bit(&name, 8 * (offset * stored + 99)));
+    assert_eq!(unreadable(&mut rig, &batches), [3, 4]);
+    let files = rig.segment_files();
+    for _ in 0..10 {
+        rig.store.step_over(rig.now.at, P, &[3..4, 4..5], false);
+        rig.wait(1);
+    }
+    assert_eq!(rig.segment_files(), files, "there is nothing to mend");
+}

@@ -169,7 +169,10 @@ async fn expect_copies_to_agree(sim: &Sim, partition: &TopicPartition) {
     let brokers = || Vec::from_iter(sim.state_of(partition).iter().flat_map(|it| it.brokers()));
     let are_level =
         || brokers().windows(2).all(|it| sim.log_of(it[0], partition) == sim.log_of(it[1], partition));
-    sim.expect(TIME_TO_REPAIR, "all copies reach as far", are_level).await;
+    // A replica that is arriving has its last batches in memory a moment before its disk does.
+    let end_on_disk = |it| sim.batches_on_disk(it, partition).last().map(|last| last.header().end_offset());
+    let are_stored = || brokers().windows(2).all(|it| end_on_disk(it[0]) == end_on_disk(it[1]));
+    sim.expect(TIME_TO_REPAIR, "all copies reach as far", || are_level() && are_stored()).await;
     let differ =
         |it: &&[BrokerId]| sim.batches_on_disk(it[0], partition) != sim.batches_on_disk(it[1], partition);
     if let Some(pair) = brokers().windows(2).find(differ) {

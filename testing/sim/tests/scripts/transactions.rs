@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use shoal_base::BrokerId;
-use shoal_metadata::BrokerState;
+use shoal_metadata::{BrokerState, Topic};
 use shoal_sim::{
     Cleanup, Drive, Flow, Habit, Setup, Sim, TopicPartition, TransactionalProducer, Work, ms, script, secs,
 };
@@ -458,4 +458,55 @@ fn a_record_that_one_coordinator_lacked_and_the_next_has_tears_no_transaction() 
         producer.commit().await.unwrap();
         sim.within(FAILOVER, "both records are read", read_to(sim, &partitions[1], 4)).await;
     });
+}
+
+/// Seed 1559 of 967bd31c5. The survivor has the first transaction's decision, and not its marker.
+#[test]
+fn a_deposed_leader_that_takes_over_commits_no_write_of_the_next_transaction() {
+    for loses_power in [false, true] {
+        script(Setup::of(3), async move |sim| {
+            sim.keep_sync_watermarks_of_logs();
+            let brokers = voters::<3>(sim).await;
+            let mut producer = producer(sim, Flow::Explicit, secs(60)).await;
+            let survivor = brokers[1..].iter().copied().find(|&it| it != coordinator(sim)).unwrap();
+            let lost = sim.all_but(&[survivor]);
+            let partitions = [output(sim, "t", &[survivor, lost[0], lost[1]]).await];
+            write(&mut producer, &partitions).await;
+            sim.sleep(secs(1)).await;
+
+            let home = shoal_transactions::home_of(&sim.image(), NAME).unwrap();
+            let home = TopicPartition { topic: Topic::OF_TRANSACTIONS.into(), index: home.index as i32 };
+            let end = move |sim: &Sim| sim.log_of(survivor, &home).unwrap().end;
+            let undecided = end(sim);
+            sim.hang_disk(survivor, Drive::Logs);
+            sim.spawn(async move |sim| {
+                sim.expect(secs(1), "it has the decision", || end(&sim) > undecided).await;
+                sim.isolate(&[survivor]);
+                sim.repair_disk(survivor, Drive::Logs);
+            });
+            producer.commit().await.unwrap();
+            sim.timeout(secs(10), write(&mut producer, &partitions)).await;
+            let log = || sim.log_of(survivor, &partitions[0]).unwrap();
+            assert_eq!((log().last_stable, log().end), (0, 2), "the next write has joined the first");
+
+            sim.waive_all();
+            sim.waive_lost_decisions();
+            lost.iter().for_each(|&it| sim.cut_power(it));
+            lost.iter().for_each(|&it| sim.wipe(it, Drive::BOTH));
+            sim.sleep(secs(5)).await;
+            if loses_power {
+                sim.cut_power(survivor);
+                sim.start(survivor);
+                sim.sleep(secs(5)).await;
+            }
+            sim.restart_with_take_over(survivor);
+            sim.expect(FAILOVER, "it takes over", || sim.controller() == Some(survivor)).await;
+            sim.heal();
+            sim.sleep(FAILOVER).await;
+            sim.force_leaders().await;
+            sim.expect(secs(60), "the first is committed", || log().last_stable > 0).await;
+            assert_eq!(log().end, 2, "one record and its marker");
+            assert_eq!(sim.image().broker(survivor).unwrap().set_aside.unconfirmed_files, 1);
+        });
+    }
 }
