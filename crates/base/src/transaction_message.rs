@@ -194,6 +194,26 @@ pub enum About {
     Obstructs,
 }
 
+impl About {
+    /// Until the raise, [`Self::Obstructs`] is sent as offsets of no topic, which 0.5.0 refuses and no client can cause.
+    pub fn obstructs(version: crate::Version) -> Self {
+        match version >= crate::Version::V13 {
+            true => Self::Obstructs,
+            false => Self::MirroredOffsets {
+                id: String::new(),
+                adds: true,
+                group: String::new(),
+                topics: Vec::new(),
+            },
+        }
+    }
+
+    pub fn is_obstruction(&self) -> bool {
+        matches!(self, Self::Obstructs)
+            || matches!(self, Self::MirroredOffsets { topics, .. } if topics.is_empty())
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Ruling {
     /// Append, after those of the `earlier` markers that the log lacks.

@@ -87,10 +87,9 @@ pub fn with_tombstones(batch: &Batch, tombstones: &[(Offset, Vec<u8>)]) -> Resul
             encode(&mut scratch, (timestamp, offset - header.base_offset()), Some(key), None, &[]);
             varint::put_bytes(&mut plain, Some(&scratch));
         }
-        assert!(
-            lacking.peek().is_none_or(|(offset, _)| record.is_some() && *offset > before),
-            "an offset is not free"
-        );
+        if lacking.peek().is_some_and(|(offset, _)| record.is_none() || *offset <= before) {
+            return Err(RecordError::Invalid("a tombstone's offset is not free in its batch"));
+        }
         let Some(record) = record else { break };
         varint::put_bytes(&mut plain, Some(record.encoded));
     }

@@ -119,7 +119,9 @@ impl Place<'_> {
 
     pub fn delete(&self, keys: &[String]) -> Result<(), Failure> {
         let is_ours = |key: &String| Name::of_key(key).is_some_and(|it| self.may_delete(&it));
-        assert!(keys.iter().all(is_ours), "a cluster deletes only its own objects");
+        if !keys.iter().all(is_ours) {
+            return Err(io::Error::other("a cluster deletes only its own objects").into());
+        }
         if !keys.is_empty() {
             self.check_not_ended()?;
             self.store.delete(keys)?;
@@ -135,7 +137,9 @@ impl Place<'_> {
     }
 
     pub fn put(&self, key: &str, bytes: Bytes) -> Result<(), Failure> {
-        assert!(self.access.rights.upload, "only a broker with the cluster's store changes it");
+        if !self.access.rights.upload {
+            return Err(io::Error::other("only a broker with the cluster's store changes it").into());
+        }
         self.check_not_ended()?;
         Ok(self.store.put(key, bytes)?)
     }

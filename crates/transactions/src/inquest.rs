@@ -87,7 +87,8 @@ impl Inquest {
             return;
         }
         self.may_lack_markers |= traces.may_lack_markers;
-        for found in traces.markers {
+        // The sender should have left out those that are on record.
+        for found in traces.markers.into_iter().filter(|it| it.marker.number > state.number()) {
             self.markers.entry(found.marker.number).or_insert(found).has_raised_epoch |=
                 found.has_raised_epoch;
         }

@@ -111,8 +111,9 @@ pub fn check_stamp(image: &Image, stamp: Stamp, admin: &Admin) -> Answer {
     }
 }
 
+/// The change may have ended its own term.
 pub fn raise_serial(draft: &mut Draft, stamp: Stamp) {
-    let tenure = draft.image().copies.terms[&stamp.term];
+    let Some(&tenure) = draft.image().copies.terms.get(&stamp.term) else { return };
     set_tenure(draft, stamp.term, Tenure { serial: stamp.serial, ..tenure });
 }
 

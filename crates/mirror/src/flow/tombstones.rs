@@ -261,6 +261,9 @@ impl Reading {
 fn free_offsets(batch: &Batch) -> Result<Vec<Range<Offset>>, RecordError> {
     let (mut records, mut from, mut free) = (Records::of(batch)?, batch.header().base_offset(), Vec::new());
     while let Some(record) = records.next_record()? {
+        if !(from..batch.header().end_offset()).contains(&record.offset) {
+            return Err(RecordError::Invalid("the offsets of a batch's records do not rise within it"));
+        }
         free.push(mem::replace(&mut from, record.offset + 1)..record.offset);
     }
     free.push(from..batch.header().end_offset());

@@ -3,9 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use shoal_base::{
-    About, LeaderEpoch, Moment, Now, Offset, PartitionId, ProducerEpoch, Ruling, Version, mark,
-};
+use shoal_base::{About, LeaderEpoch, Moment, Now, Offset, PartitionId, ProducerEpoch, Ruling, mark};
 use shoal_metadata::Topic;
 use shoal_replication::{Leading, Replicas};
 
@@ -111,10 +109,11 @@ impl Overdue {
             }
             self.serial += 1;
             self.questions.insert(self.serial, question);
-            let obstructs = replicas.image().version >= Version::V13
-                && replicas.leading(question.id).is_ok_and(|it| question.first < it.obstructed_until);
-            let about = if obstructs { About::Obstructs } else { About::Overdue };
-            ask(now, self.serial, (question.id, question.producer), about, replicas);
+            let key = (question.id, question.producer);
+            ask(now, self.serial, key, About::Overdue, replicas);
+            if replicas.leading(question.id).is_ok_and(|it| question.first < it.obstructed_until) {
+                ask(now, self.serial, key, About::obstructs(replicas.image().version), replicas);
+            }
             // Whoever permitted a transaction of this cluster knew of that topic, and we were elected no earlier.
             if replicas.image().topic_named(Topic::OF_TRANSACTIONS).is_none() {
                 question.abort(now, replicas);

@@ -59,7 +59,7 @@ impl Leader {
             .transactions()
             .open()
             .get(&marker.producer.id)
-            .is_some_and(|it| it.first < self.shortened_at)
+            .is_some_and(|it| it.first < cx.log(self.id).shortened_at())
         {
             cx.disk.store.stop_sparing(self.id, marker.producer.id);
         }

@@ -32,9 +32,7 @@ mod writes;
 
 use std::time::Duration;
 
-use shoal_base::{
-    BrokerId, LeaderEpoch, Moment, NewBatch, Offset, PartitionId, Retention, mark, prefetch_value,
-};
+use shoal_base::{BrokerId, LeaderEpoch, Moment, NewBatch, Offset, PartitionId, mark, prefetch_value};
 use shoal_metadata::{Partition, Reach, TopicConfig};
 use shoal_storage::{Cutoffs, History, Log, SequenceCheck};
 
@@ -68,8 +66,6 @@ pub struct Leader {
     delegation: Delegation,
     proposer: Proposer,
     deletion: Deletion,
-    /// Where the log ended when its retention was last shortened while it was stopped for lack of room.
-    shortened_at: Offset,
     /// See [`Leading::obstructed_until`](crate::Leading::obstructed_until).
     pub obstructed_until: Offset,
     settled_start: SettledStart,
@@ -112,7 +108,6 @@ impl Leader {
             delegation: Delegation::default(),
             proposer: Proposer::default(),
             deletion: Deletion::default(),
-            shortened_at: 0,
             obstructed_until: 0,
             settled_start: SettledStart::default(),
             tombstones: Tombstones::default(),
@@ -358,7 +353,7 @@ impl Leader {
 
     pub fn handle_expired(&mut self, cx: &mut Context, mut expired: Cutoffs) {
         mark!("replication: retention waits for a transaction", if cx.log(self.id).spared_from() < expired.start);
-        self.obstructed_until = expired.start.min(self.shortened_at);
+        self.obstructed_until = expired.start.min(cx.log(self.id).shortened_at());
         expired.start = expired.start.min(cx.log(self.id).spared_from());
         // The disks have the only copies of a bad object's records, and where a missing one began may be unknown.
         if cx.tiering.first_bad(self.id, cx.log(self.id).start()..Offset::MAX).is_some() {
@@ -366,20 +361,6 @@ impl Leader {
         }
         self.deletion.add(expired);
         self.watch(cx);
-    }
-
-    /// To shorten the retention of a partition that is stopped for lack of room is to ask for room now. The transactions
-    /// in its way are then aborted early, and their records stay until that is decided.
-    pub fn handle_retention(&mut self, cx: &Context, new: &Retention) {
-        let limits = |it: &Retention| (it.max_age.unwrap_or(Duration::MAX), it.max_bytes.unwrap_or(u64::MAX));
-        let (log, (age, bytes)) = (cx.log(self.id), limits(new));
-        let is_shorter = log.retention.as_ref().map(limits).is_some_and(|old| age < old.0 || bytes < old.1);
-        let is_stopped =
-            cx.disk.is_full || self.lacks_replicas() && self.followers.iter().any(|it| it.is_full);
-        if is_shorter && is_stopped {
-            self.shortened_at = log.end();
-        }
-        self.obstructed_until = 0;
     }
 
     pub fn handle_compacted(&mut self, cx: &mut Context) {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use shoal_base::{Now, Offset, PartitionId, Version};
-use shoal_metadata::{Delta, ElectionHistory, Floor, Image, LogDisk};
+use shoal_metadata::{BrokerState, Delta, ElectionHistory, Floor, Image, LogDisk, Partition, Topic};
 use shoal_storage::{Label, Log};
 
 use super::Replicas;
@@ -120,10 +120,17 @@ impl Replicas {
         let retention = image.local_retention_of(topic);
         if cx.disk.store.log(id).is_none_or(|log| log.retention != Some(retention)) {
             if let Some(leader) = self.roles.leader(id) {
-                leader.handle_retention(cx, &retention);
+                leader.obstructed_until = 0;
+            }
+            // That is to ask for room now. Every replica notes it, since any may lead before it has been made.
+            if is_stopped_for_room(cx, topic, partition) {
+                cx.disk.store.note_if_shorter(id, &retention);
             }
             cx.expiries.call_off(id);
             cx.disk.store.open(id, retention);
+            if cx.keeps_decisions(id) {
+                cx.disk.store.keep_room_for_decisions();
+            }
         }
         cx.disk.store.limit_compaction(id, image.compactable_before(topic, id.index));
         if cx.log(id).label().is_none() {
@@ -187,6 +194,12 @@ impl Replicas {
             }
         }
     }
+}
+
+fn is_stopped_for_room(cx: &Context, topic: &Topic, partition: &Partition) -> bool {
+    let is_full = |broker| cx.image.broker_state(broker) == Some(BrokerState::Full);
+    let able = partition.in_sync().filter(|&it| cx.image.is_live(it) && !is_full(it)).count();
+    cx.disk.is_full || able < topic.config.min_in_sync_of(partition) && partition.brokers().any(is_full)
 }
 
 /// How far a floor deletes in this log.

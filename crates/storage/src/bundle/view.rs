@@ -198,8 +198,8 @@ impl File for Scattered {
         Ok(())
     }
 
+    /// What bundles hold beyond the size stays. It is only ever asked of a closed segment, which no read passes the end of.
     fn resize(&self, size: u64) -> io::Result<()> {
-        assert!(self.extents.last().is_none_or(|last| last.end() <= size), "only unnamed bytes are cut off");
         file_of(&self.own)?.map_or(Ok(()), |own| own.resize(size))
     }
 

@@ -84,6 +84,7 @@ pub struct Log {
     copied_clean: Offset,
     /// Where the open transactions begin for which a leader's retention does not wait.
     pub(crate) unspared: Vec<Offset>,
+    pub(crate) shortened_at: Offset,
     corrections: Corrections,
     announced: Announced,
     trimming: Trimming,

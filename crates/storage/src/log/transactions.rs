@@ -400,6 +400,12 @@ impl Log {
         unstable.iter().copied().find(may_commit).unwrap_or(Offset::MAX)
     }
 
+    /// Where it ended when its retention was last shortened in order to make room. The transactions that began before are aborted
+    /// early if they are in the way, and their records stay until that is decided. A crash forgets this.
+    pub fn shortened_at(&self) -> Offset {
+        self.shortened_at
+    }
+
     pub(crate) fn stop_sparing(&mut self, producer: i64) {
         let Transactions { open, unstable, .. } = self.state.transactions.get();
         let first = open.get(&producer).map(|it| it.first);

@@ -1,7 +1,9 @@
 //! What the store is told about time and deletion. It finds out what has expired, and says so, but it deletes
 //! only on its caller's word, so that all the replicas of a partition delete the same.
 
-use shoal_base::{Date, Now, Offset, PartitionId, Skip, Timekeeper, Version};
+use std::time::Duration;
+
+use shoal_base::{Date, Now, Offset, PartitionId, Retention, Skip, Timekeeper, Version};
 
 use super::Store;
 use crate::change::Change;
@@ -69,6 +71,17 @@ impl Store {
     /// The producer's open transaction is no longer [spared](crate::Log::spared_from).
     pub fn stop_sparing(&mut self, id: PartitionId, producer: i64) {
         self.logs.get_mut(&id).into_iter().for_each(|log| log.stop_sparing(producer));
+    }
+
+    /// Sets [`Log::shortened_at`](crate::Log::shortened_at), if the log is about to be given a shorter retention.
+    pub fn note_if_shorter(&mut self, id: PartitionId, new: &Retention) {
+        let limits = |it: &Retention| (it.max_age.unwrap_or(Duration::MAX), it.max_bytes.unwrap_or(u64::MAX));
+        let (age, bytes) = limits(new);
+        if let Some(log) = self.logs.get_mut(&id)
+            && log.retention.as_ref().map(limits).is_some_and(|old| age < old.0 || bytes < old.1)
+        {
+            log.shortened_at = log.end();
+        }
     }
 
     pub fn stop_leading(&mut self, id: PartitionId) {

@@ -49,13 +49,15 @@ pub(super) struct Room {
     pub measure_at: Option<Moment>,
     /// Whether records were deleted that the WAL's files may still hold. Other stores pass it on to the keeper.
     pub has_deleted: bool,
+    /// It has a log in which transactions are ended, which retention may have to wait for.
+    keeps_decisions: bool,
     /// Segments that have been removed since the last round, and are to have holes made.
     pub removed: Vec<Segment>,
 }
 
 impl Room {
     pub fn with(measures: Measures) -> Self {
-        Self { measures, measure_at: None, has_deleted: false, removed: Vec::new() }
+        Self { measures, measure_at: None, has_deleted: false, keeps_decisions: false, removed: Vec::new() }
     }
 }
 
@@ -113,6 +115,11 @@ impl Store {
         !self.is_stuck() && has >= needs + 2 * (unseen + bytes as u64)
     }
 
+    /// From now on the reserve holds a margin too, since another program may take the one that is free.
+    pub fn keep_room_for_decisions(&mut self) {
+        self.room.keeps_decisions = true;
+    }
+
     pub fn has_half_its_margin(&self) -> bool {
         // A batch takes room twice.
         self.can_store(self.limits.margin as usize / 4)
@@ -149,7 +156,7 @@ impl Store {
 
     /// Until then no deletion could free anything, so an idle broker keeps no reserve.
     fn has_stored_much(&self) -> bool {
-        self.upkeep.last_file() > 0 || self.wal.has_room_to_spare()
+        self.upkeep.last_file() > 0 || self.wal.has_room_to_spare() || self.room.keeps_decisions
     }
 
     /// The WAL's files are kept at their largest size, since overwriting is cheap. But they may be all
@@ -165,10 +172,11 @@ impl Store {
         if !self.has_stored_much() {
             return (None, false);
         }
-        let needed = self.room_needed();
-        let has_grown = needed > self.room.measures.asked_bytes;
+        let (needed, extra) = (self.room_needed(), u64::from(self.room.keeps_decisions) * self.limits.margin);
+        let has_grown = needed + extra > self.room.measures.asked_bytes;
         if has_grown {
-            self.meet(|state| state.measures.asked_bytes = state.measures.asked_bytes.max(ahead_of(needed)));
+            let asked = ahead_of(needed) + extra;
+            self.meet(|state| state.measures.asked_bytes = state.measures.asked_bytes.max(asked));
         }
         // What it takes beyond the need must not make the disk count as full.
         let affordable = (self.room.measures.reserved_bytes + self.room.measures.free_bytes)

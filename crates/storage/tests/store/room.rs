@@ -179,7 +179,10 @@ fn an_erasure_among_many_logs_begins_early_enough() {
     let mut rig = with_real_limits();
     rig.store.set_erasure_deadline(Duration::from_secs(15));
     (0..3000).for_each(|index| rig.lead(partition(index), Retention::default()));
-    (0..3000).for_each(|index| drop(append(&mut rig, index, 2100)));
+    for first in (0..3000).step_by(100) {
+        run(&mut rig, 5);
+        (first..first + 100).for_each(|index| drop(append(&mut rig, index, 2100)));
+    }
     run(&mut rig, 2000);
     let first_is_left = |rig: &Rig| rig.disk.files().iter().any(|(name, _)| name == "journal-shared-0");
     assert!(first_is_left(&rig));

@@ -245,12 +245,12 @@ impl Shard {
         about: &About,
     ) {
         let (ruling, is_durable) = match about {
-            About::Overdue => (self.rule_on_overdue(world, producer, partition), false),
-            About::Obstructs => {
+            _ if about.is_obstruction() => {
                 let ruling = self.rule_on_overdue(world, producer, partition);
                 self.hasten_time_out(world, producer, partition);
                 (ruling, false)
             }
+            About::Overdue | About::Obstructs => (self.rule_on_overdue(world, producer, partition), false),
             About::Verify(name) | About::Add(name) | About::MirroredOffsets { id: name, .. } => {
                 let permitted = self.change(world, name, |Entry { state, .. }, cx| {
                     match about {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use shoal_base::BrokerId;
+use shoal_base::{BrokerId, Versions};
 use shoal_metadata::{BrokerState, Topic};
 use shoal_sim::{
     Cleanup, Drive, Flow, Habit, Setup, Sim, TopicPartition, TransactionalProducer, Work, ms, script, secs,
@@ -253,6 +253,43 @@ fn a_retention_that_is_shortened_on_full_disks_passes_a_transaction_only_once_th
     }
 }
 
+fn shorten_retention_on_full_disks(versions: Versions, leader_crashes: bool) {
+    let setup = Setup { storage: Default::default(), versions, ..Setup::of(3) };
+    let bytes_left = setup.storage.margin() - 1;
+    script(setup, async move |sim| {
+        let brokers = sim.brokers();
+        let partitions = [sim.create_partition_with("t", &brokers, &[("retention.ms", "600000")]).await];
+        sim.dedicate_to_transactions(&partitions[0], Cleanup::Delete);
+        let mut producer = producer(sim, Flow::Implicit, secs(300)).await;
+        write(&mut producer, &partitions).await;
+        brokers.iter().for_each(|&it| sim.fill_disk(it, Drive::Logs, bytes_left));
+        let is_full = |&it: &BrokerId| sim.image().broker_state(it) == Some(BrokerState::Full);
+        sim.expect(secs(30), "all are full", || brokers.iter().all(is_full)).await;
+        sim.configure_topic("t", &[("retention.ms", "500".into())]).await;
+        if leader_crashes {
+            sim.sleep(ms(100)).await;
+            let leader = sim.leader_of(&partitions[0]).unwrap();
+            sim.crash(leader);
+            sim.start(leader);
+        }
+        let has_gone = |&it: &BrokerId| sim.log_of(it, &partitions[0]).is_some_and(|log| log.start > 0);
+        sim.expect(secs(30), "it goes long before the time-out", || brokers.iter().any(has_gone)).await;
+        assert!(producer.commit().await.is_err(), "it commits without its record");
+    });
+}
+
+/// `journal/bugs/shortened-retention-frees-nothing-before-the-raise.md`
+#[test]
+fn a_shortened_retention_frees_full_disks_before_the_raise_too() {
+    shorten_retention_on_full_disks(Versions::LAST_RELEASE, false);
+}
+
+/// `journal/bugs/new-leader-forgets-a-shortened-retention.md`
+#[test]
+fn a_shortened_retention_frees_full_disks_although_the_leader_crashes() {
+    shorten_retention_on_full_disks(Versions::SUPPORTED, true);
+}
+
 #[test]
 fn a_coordinator_aborts_a_transaction_in_the_margin_of_full_disks() {
     // The margin of a real broker.
@@ -262,7 +299,6 @@ fn a_coordinator_aborts_a_transaction_in_the_margin_of_full_disks() {
 
 /// `journal/bugs/full-cluster-cannot-end-a-transaction.md`
 #[test]
-#[should_panic(expected = "it goes although the coordinator is full")]
 fn retention_passes_a_transaction_that_has_timed_out_although_every_disk_is_full() {
     time_out_on_full_disks(0, Setup::of(3));
 }
