@@ -46,8 +46,8 @@ These were reasoned about, and not built.
 
 Large batches of all partitions lie side by side in [shared files](shared-log.md), and such a file goes only with its last user. So
 deleting a topic that was written beside another freed nothing, and the copying that normally mends this needs room. Now, when less
-than a quarter of the shared files' size is free, a removed segment's batches are punched out of those files as holes. That waits for
-a checkpoint, because until then recovery may replay the frames that hold them. It is not done on a roomy disk, where it would cost a
+than a quarter of the shared files' size is free, a removed segment's batches are punched out of those files as holes. In the newest files that waits for
+a checkpoint, because until then recovery may replay the frames that hold them, but [nothing else waits](bugs/deleted-segments-wait-for-a-checkpoint-without-room.md). It is not done on a roomy disk, where it would cost a
 system call for each batch, and fragment files that soon go anyway.
 
 ## Figures

@@ -1,13 +1,11 @@
 # arriving-replica-seems-to-differ
 
-**Status:** open, not reproduced. **Kind:** E.
-
-**Feature:** disks. **Title:** A seed finds replicas in sync that hold different records.
-
-**What is left:** One simulated run found two replicas in sync with different records, for 100 ms.
-
-**Met:** in rare faults.
+**Status:** not a bug. **Kind:** E.
 
 **Found by:** an independent check of 0.5.0, which compared the list of known issues with the journal and tried the commands.
 
-Seed 6001558 replays at `88dcde9e`. The replica was still arriving, and its disk had 43 of the same 44 batches. That looks like a race in `expect_copies_to_agree`, which nobody else has verified. The check is unchanged.
+**How it showed.** Seed 6001558 at `88dcde9e` said that two replicas were in sync and held different records.
+
+**The cause** is in the check. `expect_copies_to_agree` waited until the logs were level in memory, and then compared the disks. We had the seed print both every 10 ms. The replica was out of sync and arriving, and its disk had the first 43 of the leader's 44 batches. It had all 44 after 10 ms, and was vouched for 30 ms later.
+
+**The change.** The check also waits, within the same time, until the disks end at the same offset. It then compares them as before.

@@ -29,4 +29,4 @@ For the voters' metadata we had [already decided](../copied-folders.md) that onl
 
 **The cost.** If a broker has crashed and its folder is then moved by copying, its partitions of one copy need `shoal force-leader`. So does every partition if the voter that was told `--moved` fails before it has registered.
 
-**What it does not cover.** The controller hears of a disk once a second. A backup of a running broker from the last second before its clean stop, or from before a change of controller at that time, passes for a move. Such files are not to be copied anyway.
+**What it did not cover.** The controller hears of a disk once a second, so a backup from the last second before a clean stop passed for a move. [A seal](last-count-of-frames-is-lost.md) has since ended that.

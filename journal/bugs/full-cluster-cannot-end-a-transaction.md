@@ -2,22 +2,27 @@
 
 **Status:** partly fixed. **Kind:** C.
 
-**Feature:** transactions. **Title:** An open transaction can keep a full cluster from freeing room.
+**Feature:** transactions. **Title:** A transaction that commits on full disks keeps them from freeing room.
 
-**What is left:** If every disk fills behind one open transaction, and it commits, nothing behind it expires until retention is shortened. If half of the disks' margin is gone too, the transaction cannot end until 4 MB are freed elsewhere.
+**What is left:** If every disk fills behind one open transaction, and it commits, nothing behind it expires until retention is shortened.
 
 **Met:** in overload.
 
-**Test:** `retention_passes_a_transaction_that_has_timed_out_although_every_disk_is_full`.
+**Test:** `retention_passes_a_transaction_that_has_committed_although_every_disk_is_full`.
 
 **Found by:** reading, while mending [open-transaction-keeps-a-full-cluster-full](open-transaction-keeps-a-full-cluster-full.md).
 
 **The cause.** Retention waits for the abort, and a disk that counts as full took no write, not even the coordinator's.
 
 **The fix.** While a full disk has half of its margin of 8 MB left, the leaders and in-sync followers of `__transaction_state` go on storing batches. So the time-out is recorded, and retention passes the transaction without its marker. The other half stays for followers that must reach an epoch's start.
+A broker that has a partition of that topic keeps such a margin in its reserve too, where no other program can take it.
 
-**The tests.** The case of this name, and `a_coordinator_aborts_a_transaction_in_the_margin_of_full_disks`. That script has a real broker's limits. With the simulator's margin of 32 KB the abort was still refused.
+**What failed.** A larger reserve alone. A broker that has stored little kept none at all, and its first segment then raised its needs when the disk was already full.
 
-**The cost.** Transactional producers that go on trying can use up that half. A commit can be confirmed whose markers must wait for room.
+**The tests.** The case of this name, `a_coordinator_aborts_a_transaction_in_the_margin_of_full_disks`, and `retention_passes_a_transaction_that_has_timed_out_although_every_disk_is_full`.
 
-**A fix to try:** Let markers use the margin, which needs a full follower to be sent some batches and not others. Keep room for decisions in the reserve, for disks that another program fills. A leader that is elected just after the retention was shortened does not know of that either.
+**The cost.** Those brokers reserve about 11 MB more. Transactional producers that go on trying can use up that room. A commit can be confirmed whose markers must wait for room.
+
+**Why the rest waits.** No committed reader has seen those records yet, so retention spares them until their marker is stored.
+
+**A fix to try:** Let markers use the margin, which needs a full follower to be sent some batches and not others.

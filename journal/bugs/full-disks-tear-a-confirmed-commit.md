@@ -12,6 +12,6 @@
 
 **The tests.** `a_retention_that_is_shortened_on_full_disks_passes_a_transaction_only_once_that_is_decided`, and the case `full-disks-tear-a-confirmed-commit`. That demanded that the commit succeeds with both records. It now also takes a commit that fails with neither.
 
-**The cost.** The producer is fenced, and room comes up to 4 s later. Before cluster version 13 it comes at the transaction's own time-out. If the coordinator has no margin left, [shortening frees nothing](full-cluster-cannot-end-a-transaction.md) behind that transaction, where it used to.
+**The cost.** The producer is fenced, and room comes up to 4 s later. If the coordinator has no margin left, [shortening frees nothing](full-cluster-cannot-end-a-transaction.md) behind that transaction, where it used to.
 
 **What was not built.** Keeping the transaction's batches while all round them go. That takes a pass on every replica, and so room.

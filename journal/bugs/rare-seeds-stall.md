@@ -151,11 +151,12 @@ A fourth of those 10,000 seeds, 920009295, failed as 910008733 did, and also had
 
 ## Seed 5010288 at `2e79289b`
 
-It is not mended, and no script retells it yet. No partition had a leader for 15 s after an adoption, though every broker had registered and reported. Nothing was lost.
+It is mended. No partition had a leader for 15 s after an adoption, though every broker had registered and reported. Nothing was lost.
 
 All messages to broker 1 had been 30 s late for 26 s, while the others restarted many times. Then every broker was restored from a backup and adopted, and broker 1 became the controller.
 It went on hearing the dead runs of both other voters. A late message must not displace a registered run, but that guard (`is_replaced`) knows only the runs in the log, and the backup was older than these.
 So about ten times a second both voters seemed to have just restarted, and the controller called the roll anew. While decisions are known to be lost, an election waits until 2 s have passed since the last answer, and they never had.
 
 It should end with the late messages, 5 s after the check gave up, but that was not run. It takes messages that outlive a restart of their receiver, and a restore of the whole cluster within their delay.
-A cure could be to let a run that is not on record displace a registered one only once that has fallen silent. We first took it for [seed 581](../fresh-seeds.md#seed-581-at-6fe36d71) again, since it lowers the same thresholds.
+Now a message of an old term displaces no run that has been heard lately. The test is `late_messages_of_runs_that_the_log_does_not_know_do_not_pass_for_a_blackout`. A voter that comes back with an empty or old disk is so noticed up to 400 ms later, unless it learns of the term first.
+To prefer the registered run instead would let the late messages of a dead one shut its successor out. We first took it for [seed 581](../fresh-seeds.md#seed-581-at-6fe36d71) again, since it lowers the same thresholds.

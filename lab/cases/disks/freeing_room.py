@@ -46,7 +46,7 @@ def one_small_disk(cluster):
     cluster.grow(1), cluster.create("big"), cluster.create("kept")
 
 
-@case(fails="no write is taken")
+@case
 def deleted_segments_wait_for_a_checkpoint_without_room(cluster):
     """The disk fills just after many partitions have had their first record, and a large topic is deleted at once."""
     one_small_disk(cluster)
@@ -56,7 +56,7 @@ def deleted_segments_wait_for_a_checkpoint_without_room(cluster):
     return unless_deletion_frees_room(cluster)
 
 
-@case(fails="no write is taken")
+@case
 def stuck_store_frees_nothing_in_shared_files(cluster):
     """The same, but the topic is deleted 20 s later, and a few records of another lie in its shared files."""
     one_small_disk(cluster)
@@ -66,7 +66,7 @@ def stuck_store_frees_nothing_in_shared_files(cluster):
     return unless_deletion_frees_room(cluster)
 
 
-@case(fails="the disk is full again")
+@case
 def deleted_topic_keeps_its_room_behind_one_small_segment(cluster):
     """Batches of 3.5 KB fill the disk, and their topic is deleted. Another topic has had one in a hundred, or in the control tiny ones."""
     Disk(cluster.data(1)).make("700M", "-m0", "-b4096")

@@ -12,7 +12,7 @@ from support.requests import write_to
 from support.rig import FAULT, ask, case
 
 
-@case(fails="beyond the deadline")
+@case
 def erasure_misses_its_deadline_among_many_logs(cluster):
     """A topic is deleted beside 42 MB in 20,000 partitions, with a deadline of a minute. In the control they lie in 500."""
     partitions, one = 20_000 if FAULT else 500, batch(b"k", b"v" * 2100)

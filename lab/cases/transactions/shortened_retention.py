@@ -27,7 +27,7 @@ def stays_full(cluster):
     return not is_freed and "no write is taken for 60 s after the retention was shortened"
 
 
-@case(fails="no write is taken", flaky=True)
+@case
 def shortened_retention_frees_nothing_before_the_raise(cluster):
     """The brokers of the last release are replaced, and the version is not yet raised. In the control it is the newest."""
     new, cluster.shoal = cluster.shoal, LAST_RELEASE if FAULT else cluster.shoal
@@ -41,7 +41,7 @@ def shortened_retention_frees_nothing_before_the_raise(cluster):
     return stays_full(cluster)
 
 
-@case(fails="no write is taken")
+@case
 def new_leader_forgets_a_shortened_retention(cluster):
     """The leader crashes a second after the retention was shortened. In the control it stays."""
     small_disks(cluster, 3, 150), cluster.grow(3)

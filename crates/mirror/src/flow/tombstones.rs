@@ -284,3 +284,22 @@ fn batches_of(tombstones: Vec<Tombstone>, timestamp: i64) -> Vec<Batch> {
     }
     batches
 }
+
+#[cfg(test)]
+mod tests {
+    use shoal_base::NewBatch;
+
+    use super::*;
+
+    #[test]
+    fn a_batch_whose_offsets_do_not_rise_has_none_free() {
+        // Its length, attributes, timestamp and offset, and no key, value or header. Varints are doubled.
+        let record = |offset: u8| [12, 0, 0, 2 * offset, 1, 1, 0];
+        let batch = |offsets: [u8; 2]| {
+            NewBatch::wrap(&offsets.map(record).concat(), 2, 0, None).place(0, LeaderEpoch(0))
+        };
+        assert_eq!(free_offsets(&batch([0, 1])).unwrap(), []);
+        assert!(free_offsets(&batch([1, 0])).is_err());
+        assert!(with_tombstones(&batch([1, 0]), &[(1, b"key".to_vec())]).is_err());
+    }
+}

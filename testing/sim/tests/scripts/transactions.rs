@@ -297,10 +297,31 @@ fn a_coordinator_aborts_a_transaction_in_the_margin_of_full_disks() {
     time_out_on_full_disks(setup.storage.margin() - 1, setup);
 }
 
-/// `journal/bugs/full-cluster-cannot-end-a-transaction.md`
 #[test]
 fn retention_passes_a_transaction_that_has_timed_out_although_every_disk_is_full() {
     time_out_on_full_disks(0, Setup::of(3));
+}
+
+/// `journal/bugs/full-cluster-cannot-end-a-transaction.md`
+#[test]
+#[should_panic(expected = "it goes although its marker has found no room")]
+fn retention_passes_a_transaction_that_has_committed_although_every_disk_is_full() {
+    script(Setup::of(3), async |sim| {
+        let brokers = sim.brokers();
+        let partitions = [sim.create_partition_with("t", &brokers, &[("retention.ms", "500")]).await];
+        sim.dedicate_to_transactions(&partitions[0], Cleanup::Delete);
+        let mut producer = producer(sim, Flow::Implicit, secs(40)).await;
+        write(&mut producer, &partitions).await;
+        brokers.iter().for_each(|&it| sim.fill_disk(it, Drive::Logs, 0));
+        let is_full = |&it: &BrokerId| sim.image().broker_state(it) == Some(BrokerState::Full);
+        sim.expect(secs(30), "all are full", || brokers.iter().all(is_full)).await;
+        producer.commit().await.unwrap();
+        let has_gone = |&it: &BrokerId| sim.log_of(it, &partitions[0]).unwrap().start > 0;
+        sim.expect(secs(60), "it goes although its marker has found no room", || {
+            brokers.iter().any(has_gone)
+        })
+        .await;
+    });
 }
 
 fn time_out_on_full_disks(bytes_left: u64, setup: Setup) {
