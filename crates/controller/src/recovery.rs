@@ -162,7 +162,7 @@ impl Reports {
         let by_date = LeaderEpoch::at_date(draft.unix_ms());
         draft.note_used(by_date);
         let next = ahead.map_or(before.epoch.next(), |stamp| leap_past(draft, stamp));
-        after.epoch = after.epoch.max(next).max(by_date);
+        after.epoch = after.epoch.max(next).max(in_step_with(by_date, before.epoch.next()));
         let epoch = after.epoch;
         leadership::settle(draft, id, &mut after);
         draft.change(id, before, after);
@@ -345,6 +345,17 @@ fn still_committed(image: &Image, report: &LogReport) -> Option<Offset> {
 /// Metadata that was rolled back would give out epochs that logs already hold. This is later than any of them.
 pub fn leap_past(draft: &Draft, epoch: LeaderEpoch) -> LeaderEpoch {
     epoch.leap(EPOCH_LEAP, draft.unix_ms())
+}
+
+/// At least the date. An epoch that has leapt far past that goes on to the next that is whole leaps from it, so that here too two
+/// elections from one backup differ by the time between them.
+fn in_step_with(date: LeaderEpoch, least: LeaderEpoch) -> LeaderEpoch {
+    match least.0.checked_sub(date.0).and_then(|lead| u32::try_from(lead).ok()) {
+        Some(lead) if date.0 > 0 && lead > EPOCH_LEAP / 10 => {
+            date.0.checked_add_unsigned(lead.next_multiple_of(EPOCH_LEAP)).map_or(least, LeaderEpoch)
+        }
+        _ => least.max(date),
+    }
 }
 
 fn counts(image: &Image, from: Sender, report: &LogReport) -> bool {

@@ -401,6 +401,32 @@ fn a_restored_cluster_passes_the_epochs_of_the_history_that_it_has_lost() {
     }
 }
 
+/// The backup's epochs are a day ahead of the date, as after a take-over.
+fn restored_after_a_leap(seconds: i64) -> World {
+    let mut world = after_a_blackout(SOME_DAY_MS + 86_400_000);
+    world.now.unix_ms = SOME_DAY_MS + seconds * 1000;
+    world.restart([1, 2, 3]);
+    [1, 2, 3].into_iter().for_each(|broker| world.report(broker, 0, 5));
+    assert!(world.p().leader.is_some());
+    world
+}
+
+/// `journal/bugs/two-histories-still-share-an-epoch.md`
+#[test]
+fn two_restores_from_a_backup_whose_epochs_are_ahead_of_the_date_begin_different_epochs() {
+    assert!(restored_after_a_leap(60).p().epoch < restored_after_a_leap(120).p().epoch);
+}
+
+/// The same.
+#[test]
+#[should_panic(expected = "the lost history has had this epoch")]
+fn a_restored_cluster_passes_the_epochs_of_a_history_that_has_outrun_the_date() {
+    let mut lost = after_a_blackout(SOME_DAY_MS);
+    lost.fence([lost.p().leader.unwrap().0]);
+    let restored = after_a_blackout(SOME_DAY_MS + 4000);
+    assert_ne!(restored.p().epoch, lost.p().epoch, "the lost history has had this epoch");
+}
+
 #[test]
 fn no_clock_lowers_an_epoch_or_uses_them_up() {
     assert_eq!(after_a_blackout(i64::MIN / 2).p().epoch, after_a_blackout(0).p().epoch);

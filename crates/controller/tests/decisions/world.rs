@@ -429,6 +429,9 @@ fn check_change(before: &Partition, after: &Partition, is_forced: bool, unix_ms:
         let by_date = LeaderEpoch::at_date(unix_ms);
         let expected = match winner.is_some_and(|it| it.replica_state != ReplicaState::Trusted) {
             _ if is_forced => before.epoch.max(by_date).0 + FORCED_EPOCH_STEP,
+            true if by_date.0 > 0 && before.epoch.0 >= by_date.0 + 1000 => {
+                (by_date.0..).step_by(10_000).find(|&it| it > before.epoch.0).unwrap()
+            }
             true => by_date.0.max(before.epoch.0 + 1),
             false => before.epoch.0 + 1,
         };
