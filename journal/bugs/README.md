@@ -3,7 +3,7 @@
 Each has a file that tells how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. A bug's kind is (A) lost data, (B) a wrong answer,
 (C) a crash or hang, (D) a security hole, or (E) another broken promise. What is left of each is under [Known issues](../../docs/known-issues.md).
 
-## Fixed (900)
+## Fixed (907)
 
 - **Lost data:** [a-seed-outvotes-a-survivor](a-seed-outvotes-a-survivor.md), [abandoned-request](abandoned-request.md),
   [another-kafka-brokers-retention-empties-the-copy](another-kafka-brokers-retention-empties-the-copy.md),
@@ -315,6 +315,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [steady-producers-of-the-brief-are-refused](steady-producers-of-the-brief-are-refused.md),
   [step-back-sends-a-group-to-the-start](step-back-sends-a-group-to-the-start.md),
   [stock-list-misses-groups-in-a-clean-restart](stock-list-misses-groups-in-a-clean-restart.md),
+  [take-over-commits-an-unfinished-transaction](take-over-commits-an-unfinished-transaction.md),
   [timed-out-commit-of-librdkafka-undoes-a-later-one](timed-out-commit-of-librdkafka-undoes-a-later-one.md),
   [transaction-without-keys-commits-records-twice](transaction-without-keys-commits-records-twice.md),
   [trimmed-standby-tells-a-wrong-end-of-the-sources-epoch](trimmed-standby-tells-a-wrong-end-of-the-sources-epoch.md),
@@ -333,7 +334,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [abort-after-a-lost-request-ends-librdkafka](abort-after-a-lost-request-ends-librdkafka.md),
   [abort-of-librdkafka-stalls-the-next-transaction](abort-of-librdkafka-stalls-the-next-transaction.md),
   [another-applications-group-stops-cuts](another-applications-group-stops-cuts.md), [arrival-cannot-reach-leader](arrival-cannot-reach-leader.md),
-  [assignments-pass-the-limit-of-groups](assignments-pass-the-limit-of-groups.md), [backlog-becomes-a-storm-of-retries](backlog-becomes-a-storm-of-retries.md),
+  [arriving-replica-mends-without-end](arriving-replica-mends-without-end.md), [assignments-pass-the-limit-of-groups](assignments-pass-the-limit-of-groups.md),
+  [backlog-becomes-a-storm-of-retries](backlog-becomes-a-storm-of-retries.md),
   [backup-never-ends-while-topics-are-deleted](backup-never-ends-while-topics-are-deleted.md),
   [bad-sector-ends-a-broker-after-every-start](bad-sector-ends-a-broker-after-every-start.md), [batch-outlasts-link](batch-outlasts-link.md),
   [blocked-log](blocked-log.md), [busy-partition-hides-a-quiet-ones-end](busy-partition-hides-a-quiet-ones-end.md),
@@ -347,6 +349,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [damaged-leader-yields-in-vain](damaged-leader-yields-in-vain.md),
   [dashboard-ends-a-broker-at-its-limit-on-tasks](dashboard-ends-a-broker-at-its-limit-on-tasks.md),
   [dead-member-outlives-moves](dead-member-outlives-moves.md), [delay-finer-than-the-clock](delay-finer-than-the-clock.md),
+  [deleted-segments-wait-for-a-checkpoint-without-room](deleted-segments-wait-for-a-checkpoint-without-room.md),
   [deleted-topic-stops-a-group-after-the-move](deleted-topic-stops-a-group-after-the-move.md),
   [deleted-topic-stops-all-compaction](deleted-topic-stops-all-compaction.md), [deletion-on-full-disk-hangs](deletion-on-full-disk-hangs.md),
   [demoted-while-moving](demoted-while-moving.md), [deposed-leader-awaits-an-answer](deposed-leader-awaits-an-answer.md),
@@ -401,7 +404,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [one-offset-delete-stalls-the-coordinator](one-offset-delete-stalls-the-coordinator.md),
   [one-refusal-stops-an-older-sarama](one-refusal-stops-an-older-sarama.md),
   [open-transaction-keeps-a-full-cluster-full](open-transaction-keeps-a-full-cluster-full.md),
-  [open-transaction-stops-a-copy-of-the-last-release](open-transaction-stops-a-copy-of-the-last-release.md), [own-name-is-loopback](own-name-is-loopback.md),
+  [open-transaction-stops-a-copy-of-the-last-release](open-transaction-stops-a-copy-of-the-last-release.md),
+  [outside-data-reaches-five-assertions](outside-data-reaches-five-assertions.md), [own-name-is-loopback](own-name-is-loopback.md),
   [pair-swaps-addresses](pair-swaps-addresses.md), [passing-topics-stop-a-standbys-deletions](passing-topics-stop-a-standbys-deletions.md),
   [paused-broker-does-not-follow-voters-that-went-back](paused-broker-does-not-follow-voters-that-went-back.md),
   [pipelined-admin-refused-for-good](pipelined-admin-refused-for-good.md), [promise-displaces-follow](promise-displaces-follow.md),
@@ -417,6 +421,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [seek-of-last-records-fails-beside-retention](seek-of-last-records-fails-beside-retention.md),
   [share-group-with-an-old-name-stops-a-restore](share-group-with-an-old-name-stops-a-restore.md),
   [short-key-lets-a-stranger-end-the-broker](short-key-lets-a-stranger-end-the-broker.md),
+  [shortened-retention-frees-nothing-before-the-raise](shortened-retention-frees-nothing-before-the-raise.md),
   [single-copy-stalls-behind-a-deletion](single-copy-stalls-behind-a-deletion.md),
   [single-copy-stalls-while-the-source-deletes](single-copy-stalls-while-the-source-deletes.md), [skip-never-fills](skip-never-fills.md),
   [slow-consumer-starves](slow-consumer-starves.md), [slow-voters-demote-nobody](slow-voters-demote-nobody.md),
@@ -490,6 +495,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [data-dir-list-makes-one-folder](data-dir-list-makes-one-folder.md),
   [deleted-batches-fail-new-sends-of-kafkajs](deleted-batches-fail-new-sends-of-kafkajs.md),
   [deleted-promoted-topic-stops-an-older-mirror](deleted-promoted-topic-stops-an-older-mirror.md),
+  [deleted-topic-keeps-its-room-behind-one-small-segment](deleted-topic-keeps-its-room-behind-one-small-segment.md),
   [deleted-value-never-compacted](deleted-value-never-compacted.md), [deletion-calls-a-sound-store-away](deletion-calls-a-sound-store-away.md),
   [demoted-broker-holds-its-clients](demoted-broker-holds-its-clients.md), [demoted-leader-comes-back](demoted-leader-comes-back.md),
   [demoted-leader-keeps-it](demoted-leader-keeps-it.md),
@@ -498,7 +504,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [drained-broker-rejoins](drained-broker-rejoins.md), [drought-is-called-healthy](drought-is-called-healthy.md),
   [election-waits-twice](election-waits-twice.md), [emptied-log-stays-cramped](emptied-log-stays-cramped.md),
   [empty-policy-refuses-delete-records](empty-policy-refuses-delete-records.md), [erasure-misses-a-shared-file](erasure-misses-a-shared-file.md),
-  [erasure-skips-objects](erasure-skips-objects.md), [erasure-that-cannot-delete-copies-without-end](erasure-that-cannot-delete-copies-without-end.md),
+  [erasure-misses-its-deadline-among-many-logs](erasure-misses-its-deadline-among-many-logs.md), [erasure-skips-objects](erasure-skips-objects.md),
+  [erasure-that-cannot-delete-copies-without-end](erasure-that-cannot-delete-copies-without-end.md),
   [evicted-transactional-id-is-refused-at-every-start](evicted-transactional-id-is-refused-at-every-start.md),
   [failed-unawaited-write-drops-those-behind-it](failed-unawaited-write-drops-those-behind-it.md), [far-zone](far-zone.md),
   [fatal-error-is-no-json](fatal-error-is-no-json.md), [finished-backlog-fails-backups](finished-backlog-fails-backups.md),
@@ -588,15 +595,16 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [user-stops-restarts](user-stops-restarts.md), [voter-killed-amid-a-rewrite-is-a-suspect](voter-killed-amid-a-rewrite-is-a-suspect.md),
   [woken-broker-says-ready](woken-broker-says-ready.md), [wrong-advice](wrong-advice.md), [young-gap](young-gap.md).
 
-## Partly fixed (32)
+## Partly fixed (34)
 
-- **Wrong answers:** [keyless-kafkajs-stores-twice](keyless-kafkajs-stores-twice.md), [second-given-up-offsets-count](second-given-up-offsets-count.md).
+- **Wrong answers:** [keyless-kafkajs-stores-twice](keyless-kafkajs-stores-twice.md), [second-given-up-offsets-count](second-given-up-offsets-count.md),
+  [two-histories-still-share-an-epoch](two-histories-still-share-an-epoch.md).
 - **Crashes and hangs:** [client-of-a-whole-minority-stays](client-of-a-whole-minority-stays.md),
   [full-cluster-cannot-end-a-transaction](full-cluster-cannot-end-a-transaction.md), [full-cluster-stays-full](full-cluster-stays-full.md),
   [full-restart-hides-the-tail](full-restart-hides-the-tail.md), [leader-dies-just-after-a-blackout](leader-dies-just-after-a-blackout.md),
-  [lost-record-strands-new-copies](lost-record-strands-new-copies.md), [probe-ends-consumers-of-kafkajs](probe-ends-consumers-of-kafkajs.md),
-  [producer-ids-run-out](producer-ids-run-out.md), [rebalance-stands-five-minutes](rebalance-stands-five-minutes.md),
-  [start-is-refused-for-good](start-is-refused-for-good.md).
+  [lost-record-strands-new-copies](lost-record-strands-new-copies.md), [new-leader-forgets-a-shortened-retention](new-leader-forgets-a-shortened-retention.md),
+  [probe-ends-consumers-of-kafkajs](probe-ends-consumers-of-kafkajs.md), [producer-ids-run-out](producer-ids-run-out.md),
+  [rebalance-stands-five-minutes](rebalance-stands-five-minutes.md), [start-is-refused-for-good](start-is-refused-for-good.md).
 - **Security holes:** [bounds-can-be-passed](bounds-can-be-passed.md), [forged-producers](forged-producers.md), [guessing-not-slowed](guessing-not-slowed.md),
   [many-users-stop-writes](many-users-stop-writes.md), [nobody-locks-out](nobody-locks-out.md), [old-password-after-a-crash](old-password-after-a-crash.md),
   [peer-flood-replaces-controller](peer-flood-replaces-controller.md), [shared-limits-used-up](shared-limits-used-up.md),
@@ -608,13 +616,13 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [slow-crowd-stalls-a-quick-producer](slow-crowd-stalls-a-quick-producer.md), [sometimes-in-time](sometimes-in-time.md),
   [starved-failover-is-late](starved-failover-is-late.md), [unlisted-client-waits](unlisted-client-waits.md).
 
-## Tried without success (9)
+## Tried without success (8)
 
 - **Wrong answers:** [abandoned-commit](abandoned-commit.md), [garbled-upload-passes-for-a-rotten-object](garbled-upload-passes-for-a-rotten-object.md),
   [renamed-sarama-passes-for-kafkajs](renamed-sarama-passes-for-kafkajs.md).
 - **Crashes and hangs:** [concurrent-kafkajs-is-refused-for-good](concurrent-kafkajs-is-refused-for-good.md),
   [consumer-stands-still-after-a-whole-restart](consumer-stands-still-after-a-whole-restart.md),
-  [new-leader-forgets-a-shortened-retention](new-leader-forgets-a-shortened-retention.md), [only-the-last-broker-is-listed](only-the-last-broker-is-listed.md).
+  [only-the-last-broker-is-listed](only-the-last-broker-is-listed.md).
 - **Other broken promises:** [coarsened-ids-refuse-newcomers](coarsened-ids-refuse-newcomers.md),
   [damage-stops-a-new-partition-of-two-copies](damage-stops-a-new-partition-of-two-copies.md).
 
@@ -624,7 +632,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [refused-voter-cannot-stand-in](refused-voter-cannot-stand-in.md), [two-of-three-return-in-vain](two-of-three-return-in-vain.md),
   [wiped-plus-dead-stops](wiped-plus-dead-stops.md).
 
-## There was no time for these (51)
+## There was no time for these (47)
 
 - **Lost data:** [clone-with-its-memory-is-the-original](clone-with-its-memory-is-the-original.md),
   [given-up-change-undoes-a-later-one](given-up-change-undoes-a-later-one.md),
@@ -641,21 +649,17 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [broker-exits-for-lost-decisions](broker-exits-for-lost-decisions.md),
   [cut-off-leader-with-a-longer-log-is-elected-again](cut-off-leader-with-a-longer-log-is-elected-again.md),
   [dead-bystander-ends-a-transactional-kafkajs](dead-bystander-ends-a-transactional-kafkajs.md),
-  [deleted-segments-wait-for-a-checkpoint-without-room](deleted-segments-wait-for-a-checkpoint-without-room.md),
   [helm-rollback-stops-brokers-that-were-not-drained](helm-rollback-stops-brokers-that-were-not-drained.md),
   [hung-follower-beside-a-restarted-leader](hung-follower-beside-a-restarted-leader.md), [leader-must-compact-first](leader-must-compact-first.md),
   [no-controller-unexplained](no-controller-unexplained.md), [restore-ends-a-quiet-idempotent-producer](restore-ends-a-quiet-idempotent-producer.md),
-  [restore-of-a-tiered-topic-fills-the-disks](restore-of-a-tiered-topic-fills-the-disks.md),
-  [shortened-retention-frees-nothing-before-the-raise](shortened-retention-frees-nothing-before-the-raise.md),
-  [stuck-thread-cannot-refuse](stuck-thread-cannot-refuse.md), [transactional-producer-hangs-behind-proxies](transactional-producer-hangs-behind-proxies.md).
+  [restore-of-a-tiered-topic-fills-the-disks](restore-of-a-tiered-topic-fills-the-disks.md), [stuck-thread-cannot-refuse](stuck-thread-cannot-refuse.md),
+  [transactional-producer-hangs-behind-proxies](transactional-producer-hangs-behind-proxies.md).
 - **Security holes:** [user-that-is-deleted-amid-a-drill-stays-at-the-standby](user-that-is-deleted-amid-a-drill-stays-at-the-standby.md).
 - **Other broken promises:** [answered-deletion-bars-the-next](answered-deletion-bars-the-next.md), [broken-hook-stops-brokers](broken-hook-stops-brokers.md),
   [catching-up-crawls-on-far-links](catching-up-crawls-on-far-links.md),
   [clocks-that-were-always-behind-refuse-right-timestamps](clocks-that-were-always-behind-refuse-right-timestamps.md),
   [deleted-named-topic-stops-the-backup-after-next](deleted-named-topic-stops-the-backup-after-next.md),
-  [deleted-topic-keeps-its-room-behind-one-small-segment](deleted-topic-keeps-its-room-behind-one-small-segment.md),
   [demoted-leader-returns-beside-a-fenced-follower](demoted-leader-returns-beside-a-fenced-follower.md),
-  [erasure-misses-its-deadline-among-many-logs](erasure-misses-its-deadline-among-many-logs.md),
   [follower-stays-out-while-links-are-full](follower-stays-out-while-links-are-full.md), [frozen-rack-loses-leaders](frozen-rack-loses-leaders.md),
   [innocent-connections-are-closed](innocent-connections-are-closed.md), [kafkajs-reads-across-racks](kafkajs-reads-across-racks.md),
   [large-batches-outlast-narrow-links](large-batches-outlast-narrow-links.md), [newcomer-waits-behind-a-flood](newcomer-waits-behind-a-flood.md),
@@ -666,27 +670,24 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [topic-replicas-pins-two-replicas-to-one-rack](topic-replicas-pins-two-replicas-to-one-rack.md),
   [topic-replicas-takes-back-a-leave-to-stop](topic-replicas-takes-back-a-leave-to-stop.md), [upload-outlasts-its-topic](upload-outlasts-its-topic.md).
 
-## No test shows these yet (35)
+## No test shows these yet (30)
 
-- **Lost data:** [backup-of-the-last-second-passes-for-a-move](backup-of-the-last-second-passes-for-a-move.md),
-  [stale-majority-on-zookeeper-misleads-a-mirror](stale-majority-on-zookeeper-misleads-a-mirror.md).
+- **Lost data:** [stale-majority-on-zookeeper-misleads-a-mirror](stale-majority-on-zookeeper-misleads-a-mirror.md).
 - **Wrong answers:** [demoted-gateway-delivers-a-record-twice](demoted-gateway-delivers-a-record-twice.md),
   [deposed-leader-tells-idle-fetches-of-no-change](deposed-leader-tells-idle-fetches-of-no-change.md),
   [healthy-while-nothing-commits](healthy-while-nothing-commits.md), [idle-librdkafka-undoes-a-later-commit](idle-librdkafka-undoes-a-later-commit.md),
   [list-names-a-transaction-twice](list-names-a-transaction-twice.md),
-  [namesakes-of-kafka-python-list-some-groups](namesakes-of-kafka-python-list-some-groups.md), [replicas-of-0-4-0-stay-wrong](replicas-of-0-4-0-stay-wrong.md),
-  [take-over-commits-an-unfinished-transaction](take-over-commits-an-unfinished-transaction.md),
-  [two-histories-still-share-an-epoch](two-histories-still-share-an-epoch.md).
-- **Crashes and hangs:** [arriving-replica-mends-without-end](arriving-replica-mends-without-end.md),
-  [groups-stand-amid-dense-faults](groups-stand-amid-dense-faults.md), [groups-wait-long-under-repeated-faults](groups-wait-long-under-repeated-faults.md),
+  [namesakes-of-kafka-python-list-some-groups](namesakes-of-kafka-python-list-some-groups.md), [replicas-of-0-4-0-stay-wrong](replicas-of-0-4-0-stay-wrong.md).
+- **Crashes and hangs:** [groups-stand-amid-dense-faults](groups-stand-amid-dense-faults.md),
+  [groups-wait-long-under-repeated-faults](groups-wait-long-under-repeated-faults.md),
   [late-messages-put-off-elections-after-an-adoption](late-messages-put-off-elections-after-an-adoption.md),
   [old-metadata-bars-a-start](old-metadata-bars-a-start.md), [returned-rack-stays-behind-at-full-size](returned-rack-stays-behind-at-full-size.md),
   [starved-writes-expire](starved-writes-expire.md), [transaction-after-an-abort-can-fail](transaction-after-an-abort-can-fail.md),
   [transactions-of-librdkafka-fail-untraced](transactions-of-librdkafka-fail-untraced.md),
   [two-replicas-stop-the-charts-upgrade](two-replicas-stop-the-charts-upgrade.md).
 - **Security holes:** [flood-sidelines-a-broker](flood-sidelines-a-broker.md).
-- **Other broken promises:** [arriving-replica-seems-to-differ](arriving-replica-seems-to-differ.md), [calm-cluster-is-not-calm](calm-cluster-is-not-calm.md),
-  [commands-say-the-wrong-words](commands-say-the-wrong-words.md), [controller-begins-many-timelines](controller-begins-many-timelines.md),
+- **Other broken promises:** [calm-cluster-is-not-calm](calm-cluster-is-not-calm.md), [commands-say-the-wrong-words](commands-say-the-wrong-words.md),
+  [controller-begins-many-timelines](controller-begins-many-timelines.md),
   [erasure-behind-a-damaged-bundle-is-late](erasure-behind-a-damaged-bundle-is-late.md), [folder-outgrows-its-records](folder-outgrows-its-records.md),
   [follower-leaves-as-its-leader-is-demoted](follower-leaves-as-its-leader-is-demoted.md),
   [four-tests-fail-on-a-starved-machine](four-tests-fail-on-a-starved-machine.md), [leader-that-two-cannot-reach-stays](leader-that-two-cannot-reach-stays.md),
@@ -709,9 +710,10 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [first-retry-after-an-abort-is-refused](first-retry-after-an-abort-is-refused.md).
 - **Other broken promises:** [refused-write-takes-effect](refused-write-takes-effect.md).
 
-## Not bugs (4)
+## Not bugs (6)
 
-- **Lost data:** [seed-loses-an-uploaded-record-after-old-metadata](seed-loses-an-uploaded-record-after-old-metadata.md).
+- **Lost data:** [backup-of-the-last-second-passes-for-a-move](backup-of-the-last-second-passes-for-a-move.md),
+  [seed-loses-an-uploaded-record-after-old-metadata](seed-loses-an-uploaded-record-after-old-metadata.md).
 - **Wrong answers:** [census-disagrees](census-disagrees.md).
 - **Crashes and hangs:** [spin-after-a-flood](spin-after-a-flood.md).
-- **Other broken promises:** [route-of-another-run](route-of-another-run.md).
+- **Other broken promises:** [arriving-replica-seems-to-differ](arriving-replica-seems-to-differ.md), [route-of-another-run](route-of-another-run.md).

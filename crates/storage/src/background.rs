@@ -26,6 +26,10 @@ use crate::wal::{Border, SharedFile, Wipe};
 
 const CHECKPOINT_STEPS_A_ROUND: Threshold<usize> =
     threshold!("storage: steps of a checkpoint in a round", 16, 1);
+/// A checkpoint with more files, as after an erasure among many logs, syncs some at once. That delays writers more.
+const MOST_SYNCED_SINGLY: Threshold<usize> =
+    threshold!("storage: files that a checkpoint syncs one by one", 4096, 2);
+const SYNCED_TOGETHER: usize = 32;
 const RETRY: Duration = Duration::from_millis(500);
 /// So many rounds in a row may fail with an error that blames a file, which takes ten seconds.
 const MOST_REFUSALS: u32 = 20;
@@ -62,7 +66,7 @@ enum Step {
     /// Cuts a file to this size.
     Shrink(&'static str, u64),
     Wipe(Wipe),
-    Sync(String),
+    Sync(Vec<String>),
     SyncNames,
     Bookmark(Bookmark),
     /// A checkpoint may hold frames that found no room, and writes are then acknowledged on it.
@@ -275,8 +279,10 @@ impl Background {
         let (copies, is_padded) = (vec![1 - self.first_copy, self.first_copy], border.wipes.is_some());
         let save =
             Step::Save { logs, bytes: Vec::new(), copies, is_padded, before: bundle, named: BTreeSet::new() };
-        self.checkpoint =
-            unsynced.into_iter().map(Step::Sync).chain([Step::SyncNames, save, sync_watermark]).collect();
+        let together = if unsynced.len() > MOST_SYNCED_SINGLY.get() { SYNCED_TOGETHER } else { 1 };
+        let unsynced = Vec::from_iter(unsynced);
+        let syncs = unsynced.chunks(together).map(|names| Step::Sync(names.to_vec()));
+        self.checkpoint = syncs.chain([Step::SyncNames, save, sync_watermark]).collect();
         self.checkpoint.extend(border.wipes.into_iter().flatten().map(Step::Wipe));
         self.checkpoint.extend(border.kept_bytes.map(|size| Step::Shrink(border.freed, size)));
     }
@@ -388,7 +394,8 @@ impl Step {
         match self {
             Self::Write(piece) => format!("{} or its index", piece.file.log_name()),
             Self::Bundle(bundle, _) => bundle.name(),
-            Self::Create(name) | Self::Sync(name) => name.clone(),
+            Self::Create(name) => name.clone(),
+            Self::Sync(names) => names.join(" or "),
             Self::Shrink(name, _) | Self::Wipe(Wipe { name, .. }) => (*name).to_owned(),
             Self::Save { .. } => "the checkpoint".to_owned(),
             Self::Remove(_) | Self::SyncNames | Self::Bookmark(_) | Self::SyncWatermark(..) => {
@@ -436,10 +443,13 @@ impl Step {
                 file.sync().map_err(Trouble::Fatal)
             }
             Self::Wipe(wipe) => wipe.run(disk),
-            Self::Sync(name) => match disk.disk.open_existing(name) {
-                Ok(file) => file.sync().map_err(Trouble::Fatal),
-                Err(error) => unless_gone(error),
-            },
+            Self::Sync(names) => {
+                let mut files = Vec::new();
+                for name in names {
+                    disk.disk.open_existing(name).map(|file| files.push(file)).or_else(unless_gone)?;
+                }
+                disk.disk.sync_together(&files).map_err(Trouble::Fatal)
+            }
             Self::SyncNames => disk.sync_names().map_err(Trouble::Fatal),
             Self::Bookmark(bookmark) => {
                 bookmark.write(disk);

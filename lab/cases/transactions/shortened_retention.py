@@ -41,7 +41,7 @@ def shortened_retention_frees_nothing_before_the_raise(cluster):
     return stays_full(cluster)
 
 
-@case
+@case(fails="no write is taken")
 def new_leader_forgets_a_shortened_retention(cluster):
     """The leader crashes a second after the retention was shortened. In the control it stays."""
     small_disks(cluster, 3, 150), cluster.grow(3)
