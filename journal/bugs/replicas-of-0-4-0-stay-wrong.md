@@ -17,7 +17,7 @@ It is the rest of [adoption-after-a-purge-revives-aborted-records](adoption-afte
 | Design | What stands in its way |
 |---|---|
 | Derive the aborted transactions again from the replica's own batches | It works only until the next pass, which its leader asks for at once. That pass keeps the aborted record, drops the committed value, and purges the marker, so the replica then has no evidence against itself. |
-| Begin a [generation](../mending.md) in every such log at the raise | It makes all replicas the leader's, which is the wrong one a third of the time. And it copies every compacted log that has had transactions, with all its followers out of sync at once. |
+| Begin a [generation](../generations.md) in every such log at the raise | It makes all replicas the leader's, which is the wrong one a third of the time. And it copies every compacted log that has had transactions, with all its followers out of sync at once. |
 | Compare checksums of the replicas | Sound replicas differ, since each is compacted at its own time. |
 
 **A fix to try.** Have each replica reduce its log to the last value of each key below one agreed offset, and compare digests of those. Rebuild a replica that two others outvote, and raise an alarm where there are only two.
