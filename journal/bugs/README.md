@@ -320,6 +320,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [steady-producers-of-the-brief-are-refused](steady-producers-of-the-brief-are-refused.md),
   [step-back-sends-a-group-to-the-start](step-back-sends-a-group-to-the-start.md),
   [stock-list-misses-groups-in-a-clean-restart](stock-list-misses-groups-in-a-clean-restart.md),
+  [take-over-commits-an-unfinished-transaction](take-over-commits-an-unfinished-transaction.md),
   [timed-out-commit-of-librdkafka-undoes-a-later-one](timed-out-commit-of-librdkafka-undoes-a-later-one.md),
   [topic-that-was-reopened-before-the-raise-is-never-copied-again](topic-that-was-reopened-before-the-raise-is-never-copied-again.md),
   [transaction-without-keys-commits-records-twice](transaction-without-keys-commits-records-twice.md),
@@ -339,7 +340,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [abort-after-a-lost-request-ends-librdkafka](abort-after-a-lost-request-ends-librdkafka.md),
   [abort-of-librdkafka-stalls-the-next-transaction](abort-of-librdkafka-stalls-the-next-transaction.md),
   [another-applications-group-stops-cuts](another-applications-group-stops-cuts.md), [arrival-cannot-reach-leader](arrival-cannot-reach-leader.md),
-  [assignments-pass-the-limit-of-groups](assignments-pass-the-limit-of-groups.md), [backlog-becomes-a-storm-of-retries](backlog-becomes-a-storm-of-retries.md),
+  [arriving-replica-mends-without-end](arriving-replica-mends-without-end.md), [assignments-pass-the-limit-of-groups](assignments-pass-the-limit-of-groups.md),
+  [backlog-becomes-a-storm-of-retries](backlog-becomes-a-storm-of-retries.md),
   [backup-never-ends-while-topics-are-deleted](backup-never-ends-while-topics-are-deleted.md),
   [bad-sector-ends-a-broker-after-every-start](bad-sector-ends-a-broker-after-every-start.md), [batch-outlasts-link](batch-outlasts-link.md),
   [blocked-log](blocked-log.md), [broken-upgrade-spreads-to-a-broker-that-crashes](broken-upgrade-spreads-to-a-broker-that-crashes.md),
@@ -354,6 +356,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [damaged-leader-yields-in-vain](damaged-leader-yields-in-vain.md),
   [dashboard-ends-a-broker-at-its-limit-on-tasks](dashboard-ends-a-broker-at-its-limit-on-tasks.md),
   [dead-member-outlives-moves](dead-member-outlives-moves.md), [delay-finer-than-the-clock](delay-finer-than-the-clock.md),
+  [deleted-segments-wait-for-a-checkpoint-without-room](deleted-segments-wait-for-a-checkpoint-without-room.md),
   [deleted-topic-stops-a-group-after-the-move](deleted-topic-stops-a-group-after-the-move.md),
   [deleted-topic-stops-all-compaction](deleted-topic-stops-all-compaction.md), [deletion-on-full-disk-hangs](deletion-on-full-disk-hangs.md),
   [demoted-while-moving](demoted-while-moving.md), [deposed-leader-awaits-an-answer](deposed-leader-awaits-an-answer.md),
@@ -409,7 +412,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [one-offset-delete-stalls-the-coordinator](one-offset-delete-stalls-the-coordinator.md),
   [one-refusal-stops-an-older-sarama](one-refusal-stops-an-older-sarama.md),
   [open-transaction-keeps-a-full-cluster-full](open-transaction-keeps-a-full-cluster-full.md),
-  [open-transaction-stops-a-copy-of-the-last-release](open-transaction-stops-a-copy-of-the-last-release.md), [own-name-is-loopback](own-name-is-loopback.md),
+  [open-transaction-stops-a-copy-of-the-last-release](open-transaction-stops-a-copy-of-the-last-release.md),
+  [outside-data-reaches-five-assertions](outside-data-reaches-five-assertions.md), [own-name-is-loopback](own-name-is-loopback.md),
   [pair-swaps-addresses](pair-swaps-addresses.md), [passing-topics-stop-a-standbys-deletions](passing-topics-stop-a-standbys-deletions.md),
   [paused-broker-does-not-follow-voters-that-went-back](paused-broker-does-not-follow-voters-that-went-back.md),
   [pipelined-admin-refused-for-good](pipelined-admin-refused-for-good.md), [promise-displaces-follow](promise-displaces-follow.md),
@@ -427,6 +431,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [seek-of-last-records-fails-beside-retention](seek-of-last-records-fails-beside-retention.md),
   [share-group-with-an-old-name-stops-a-restore](share-group-with-an-old-name-stops-a-restore.md),
   [short-key-lets-a-stranger-end-the-broker](short-key-lets-a-stranger-end-the-broker.md),
+  [shortened-retention-frees-nothing-before-the-raise](shortened-retention-frees-nothing-before-the-raise.md),
   [single-copy-stalls-behind-a-deletion](single-copy-stalls-behind-a-deletion.md),
   [single-copy-stalls-while-the-source-deletes](single-copy-stalls-while-the-source-deletes.md), [skip-never-fills](skip-never-fills.md),
   [slow-consumer-starves](slow-consumer-starves.md), [slow-voters-demote-nobody](slow-voters-demote-nobody.md),
@@ -504,6 +509,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [deleted-batches-fail-new-sends-of-kafkajs](deleted-batches-fail-new-sends-of-kafkajs.md),
   [deleted-named-topic-stops-the-backup-after-next](deleted-named-topic-stops-the-backup-after-next.md),
   [deleted-promoted-topic-stops-an-older-mirror](deleted-promoted-topic-stops-an-older-mirror.md),
+  [deleted-topic-keeps-its-room-behind-one-small-segment](deleted-topic-keeps-its-room-behind-one-small-segment.md),
   [deleted-value-never-compacted](deleted-value-never-compacted.md), [deletion-calls-a-sound-store-away](deletion-calls-a-sound-store-away.md),
   [demoted-broker-holds-its-clients](demoted-broker-holds-its-clients.md), [demoted-leader-comes-back](demoted-leader-comes-back.md),
   [demoted-leader-keeps-it](demoted-leader-keeps-it.md),
@@ -512,7 +518,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [drained-broker-rejoins](drained-broker-rejoins.md), [drought-is-called-healthy](drought-is-called-healthy.md),
   [election-waits-twice](election-waits-twice.md), [emptied-log-stays-cramped](emptied-log-stays-cramped.md),
   [empty-policy-refuses-delete-records](empty-policy-refuses-delete-records.md), [erasure-misses-a-shared-file](erasure-misses-a-shared-file.md),
-  [erasure-skips-objects](erasure-skips-objects.md), [erasure-that-cannot-delete-copies-without-end](erasure-that-cannot-delete-copies-without-end.md),
+  [erasure-misses-its-deadline-among-many-logs](erasure-misses-its-deadline-among-many-logs.md), [erasure-skips-objects](erasure-skips-objects.md),
+  [erasure-that-cannot-delete-copies-without-end](erasure-that-cannot-delete-copies-without-end.md),
   [evicted-transactional-id-is-refused-at-every-start](evicted-transactional-id-is-refused-at-every-start.md),
   [failed-unawaited-write-drops-those-behind-it](failed-unawaited-write-drops-those-behind-it.md), [far-zone](far-zone.md),
   [fatal-error-is-no-json](fatal-error-is-no-json.md), [finished-backlog-fails-backups](finished-backlog-fails-backups.md),
@@ -610,7 +617,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
 
 ## Partly fixed (33)
 
-- **Wrong answers:** [keyless-kafkajs-stores-twice](keyless-kafkajs-stores-twice.md), [second-given-up-offsets-count](second-given-up-offsets-count.md).
+- **Wrong answers:** [keyless-kafkajs-stores-twice](keyless-kafkajs-stores-twice.md), [second-given-up-offsets-count](second-given-up-offsets-count.md),
+  [two-histories-still-share-an-epoch](two-histories-still-share-an-epoch.md).
 - **Crashes and hangs:** [client-of-a-whole-minority-stays](client-of-a-whole-minority-stays.md),
   [full-cluster-cannot-end-a-transaction](full-cluster-cannot-end-a-transaction.md), [full-cluster-stays-full](full-cluster-stays-full.md),
   [full-restart-hides-the-tail](full-restart-hides-the-tail.md), [leader-dies-just-after-a-blackout](leader-dies-just-after-a-blackout.md),
@@ -628,13 +636,13 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [slow-crowd-stalls-a-quick-producer](slow-crowd-stalls-a-quick-producer.md), [sometimes-in-time](sometimes-in-time.md),
   [starved-failover-is-late](starved-failover-is-late.md), [unlisted-client-waits](unlisted-client-waits.md).
 
-## Tried without success (9)
+## Tried without success (8)
 
 - **Wrong answers:** [abandoned-commit](abandoned-commit.md), [garbled-upload-passes-for-a-rotten-object](garbled-upload-passes-for-a-rotten-object.md),
   [renamed-sarama-passes-for-kafkajs](renamed-sarama-passes-for-kafkajs.md).
 - **Crashes and hangs:** [concurrent-kafkajs-is-refused-for-good](concurrent-kafkajs-is-refused-for-good.md),
   [consumer-stands-still-after-a-whole-restart](consumer-stands-still-after-a-whole-restart.md),
-  [new-leader-forgets-a-shortened-retention](new-leader-forgets-a-shortened-retention.md), [only-the-last-broker-is-listed](only-the-last-broker-is-listed.md).
+  [only-the-last-broker-is-listed](only-the-last-broker-is-listed.md).
 - **Other broken promises:** [coarsened-ids-refuse-newcomers](coarsened-ids-refuse-newcomers.md),
   [damage-stops-a-new-partition-of-two-copies](damage-stops-a-new-partition-of-two-copies.md).
 
@@ -718,9 +726,10 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [first-retry-after-an-abort-is-refused](first-retry-after-an-abort-is-refused.md).
 - **Other broken promises:** [refused-write-takes-effect](refused-write-takes-effect.md).
 
-## Not bugs (4)
+## Not bugs (6)
 
-- **Lost data:** [seed-loses-an-uploaded-record-after-old-metadata](seed-loses-an-uploaded-record-after-old-metadata.md).
+- **Lost data:** [backup-of-the-last-second-passes-for-a-move](backup-of-the-last-second-passes-for-a-move.md),
+  [seed-loses-an-uploaded-record-after-old-metadata](seed-loses-an-uploaded-record-after-old-metadata.md).
 - **Wrong answers:** [census-disagrees](census-disagrees.md).
 - **Crashes and hangs:** [spin-after-a-flood](spin-after-a-flood.md).
-- **Other broken promises:** [route-of-another-run](route-of-another-run.md).
+- **Other broken promises:** [arriving-replica-seems-to-differ](arriving-replica-seems-to-differ.md), [route-of-another-run](route-of-another-run.md).

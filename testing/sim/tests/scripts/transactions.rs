@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use shoal_base::BrokerId;
-use shoal_metadata::BrokerState;
+use shoal_base::{BrokerId, Versions};
+use shoal_metadata::{BrokerState, Topic};
 use shoal_sim::{
     Cleanup, Drive, Flow, Habit, Setup, Sim, TopicPartition, TransactionalProducer, Work, ms, script, secs,
 };
@@ -254,6 +254,43 @@ fn a_retention_that_is_shortened_on_full_disks_passes_a_transaction_only_once_th
     }
 }
 
+fn shorten_retention_on_full_disks(versions: Versions, leader_crashes: bool) {
+    let setup = Setup { storage: Default::default(), versions, ..Setup::of(3) };
+    let bytes_left = setup.storage.margin() - 1;
+    script(setup, async move |sim| {
+        let brokers = sim.brokers();
+        let partitions = [sim.create_partition_with("t", &brokers, &[("retention.ms", "600000")]).await];
+        sim.dedicate_to_transactions(&partitions[0], Cleanup::Delete);
+        let mut producer = producer(sim, Flow::Implicit, secs(300)).await;
+        write(&mut producer, &partitions).await;
+        brokers.iter().for_each(|&it| sim.fill_disk(it, Drive::Logs, bytes_left));
+        let is_full = |&it: &BrokerId| sim.image().broker_state(it) == Some(BrokerState::Full);
+        sim.expect(secs(30), "all are full", || brokers.iter().all(is_full)).await;
+        sim.configure_topic("t", &[("retention.ms", "500".into())]).await;
+        if leader_crashes {
+            sim.sleep(ms(100)).await;
+            let leader = sim.leader_of(&partitions[0]).unwrap();
+            sim.crash(leader);
+            sim.start(leader);
+        }
+        let has_gone = |&it: &BrokerId| sim.log_of(it, &partitions[0]).is_some_and(|log| log.start > 0);
+        sim.expect(secs(30), "it goes long before the time-out", || brokers.iter().any(has_gone)).await;
+        assert!(producer.commit().await.is_err(), "it commits without its record");
+    });
+}
+
+/// `journal/bugs/shortened-retention-frees-nothing-before-the-raise.md`
+#[test]
+fn a_shortened_retention_frees_full_disks_before_the_raise_too() {
+    shorten_retention_on_full_disks(Versions::LAST_RELEASE, false);
+}
+
+/// `journal/bugs/new-leader-forgets-a-shortened-retention.md`
+#[test]
+fn a_shortened_retention_frees_full_disks_although_the_leader_crashes() {
+    shorten_retention_on_full_disks(Versions::SUPPORTED, true);
+}
+
 #[test]
 fn a_coordinator_aborts_a_transaction_in_the_margin_of_full_disks() {
     // The margin of a real broker.
@@ -261,11 +298,31 @@ fn a_coordinator_aborts_a_transaction_in_the_margin_of_full_disks() {
     time_out_on_full_disks(setup.storage.margin() - 1, setup);
 }
 
-/// `journal/bugs/full-cluster-cannot-end-a-transaction.md`
 #[test]
-#[should_panic(expected = "it goes although the coordinator is full")]
 fn retention_passes_a_transaction_that_has_timed_out_although_every_disk_is_full() {
     time_out_on_full_disks(0, Setup::of(3));
+}
+
+/// `journal/bugs/full-cluster-cannot-end-a-transaction.md`
+#[test]
+#[should_panic(expected = "it goes although its marker has found no room")]
+fn retention_passes_a_transaction_that_has_committed_although_every_disk_is_full() {
+    script(Setup::of(3), async |sim| {
+        let brokers = sim.brokers();
+        let partitions = [sim.create_partition_with("t", &brokers, &[("retention.ms", "500")]).await];
+        sim.dedicate_to_transactions(&partitions[0], Cleanup::Delete);
+        let mut producer = producer(sim, Flow::Implicit, secs(40)).await;
+        write(&mut producer, &partitions).await;
+        brokers.iter().for_each(|&it| sim.fill_disk(it, Drive::Logs, 0));
+        let is_full = |&it: &BrokerId| sim.image().broker_state(it) == Some(BrokerState::Full);
+        sim.expect(secs(30), "all are full", || brokers.iter().all(is_full)).await;
+        producer.commit().await.unwrap();
+        let has_gone = |&it: &BrokerId| sim.log_of(it, &partitions[0]).unwrap().start > 0;
+        sim.expect(secs(60), "it goes although its marker has found no room", || {
+            brokers.iter().any(has_gone)
+        })
+        .await;
+    });
 }
 
 fn time_out_on_full_disks(bytes_left: u64, setup: Setup) {
@@ -459,4 +516,55 @@ fn a_record_that_one_coordinator_lacked_and_the_next_has_tears_no_transaction() 
         producer.commit().await.unwrap();
         sim.within(FAILOVER, "both records are read", read_to(sim, &partitions[1], 4)).await;
     });
+}
+
+/// Seed 1559 of 967bd31c5. The survivor has the first transaction's decision, and not its marker.
+#[test]
+fn a_deposed_leader_that_takes_over_commits_no_write_of_the_next_transaction() {
+    for loses_power in [false, true] {
+        script(Setup::of(3), async move |sim| {
+            sim.keep_sync_watermarks_of_logs();
+            let brokers = voters::<3>(sim).await;
+            let mut producer = producer(sim, Flow::Explicit, secs(60)).await;
+            let survivor = brokers[1..].iter().copied().find(|&it| it != coordinator(sim)).unwrap();
+            let lost = sim.all_but(&[survivor]);
+            let partitions = [output(sim, "t", &[survivor, lost[0], lost[1]]).await];
+            write(&mut producer, &partitions).await;
+            sim.sleep(secs(1)).await;
+
+            let home = shoal_transactions::home_of(&sim.image(), NAME).unwrap();
+            let home = TopicPartition { topic: Topic::OF_TRANSACTIONS.into(), index: home.index as i32 };
+            let end = move |sim: &Sim| sim.log_of(survivor, &home).unwrap().end;
+            let undecided = end(sim);
+            sim.hang_disk(survivor, Drive::Logs);
+            sim.spawn(async move |sim| {
+                sim.expect(secs(1), "it has the decision", || end(&sim) > undecided).await;
+                sim.isolate(&[survivor]);
+                sim.repair_disk(survivor, Drive::Logs);
+            });
+            producer.commit().await.unwrap();
+            sim.timeout(secs(10), write(&mut producer, &partitions)).await;
+            let log = || sim.log_of(survivor, &partitions[0]).unwrap();
+            assert_eq!((log().last_stable, log().end), (0, 2), "the next write has joined the first");
+
+            sim.waive_all();
+            sim.waive_lost_decisions();
+            lost.iter().for_each(|&it| sim.cut_power(it));
+            lost.iter().for_each(|&it| sim.wipe(it, Drive::BOTH));
+            sim.sleep(secs(5)).await;
+            if loses_power {
+                sim.cut_power(survivor);
+                sim.start(survivor);
+                sim.sleep(secs(5)).await;
+            }
+            sim.restart_with_take_over(survivor);
+            sim.expect(FAILOVER, "it takes over", || sim.controller() == Some(survivor)).await;
+            sim.heal();
+            sim.sleep(FAILOVER).await;
+            sim.force_leaders().await;
+            sim.expect(secs(60), "the first is committed", || log().last_stable > 0).await;
+            assert_eq!(log().end, 2, "one record and its marker");
+            assert_eq!(sim.image().broker(survivor).unwrap().set_aside.unconfirmed_files, 1);
+        });
+    }
 }
