@@ -24,7 +24,7 @@ use self::closing::Closed;
 pub(crate) use self::closing::Reason;
 use self::delayed::Timers;
 pub(crate) use self::delayed::{Awaited, Delayed, Timer};
-pub(crate) use self::profile::{ClientProfile, FetchHabits, PRODUCE_OF_KAFKAJS};
+pub(crate) use self::profile::{ClientProfile, FetchHabits, PRODUCE_OF_KAFKAJS, Repeating};
 use crate::admin::{ReadIndexWait, unconfirmed};
 use crate::client_presence::{ClientPresence, Point, Probe};
 use crate::data::{FetchNotes, Gaps, GivenUp, Rewinds, SplitSender, Unconfirmed};
@@ -142,6 +142,10 @@ pub(crate) struct Notes {
     owed_shards: [u64; 2],
     /// In its last Metadata, if its client [lists by those](ClientProfile::lists_by_cached_brokers).
     pub told_brokers: Option<ToldBrokers>,
+    /// In its last Metadata.
+    pub choice: Option<crate::gateway::Choice>,
+    /// A checksum of the brokers' runs that were told that its client is KafkaJS.
+    pub announced_to: Option<u64>,
 }
 
 impl Connection {
@@ -284,6 +288,10 @@ impl Connections {
 
     pub fn note_shown_a_gateway(&mut self, id: ConnectionId) {
         self.open.get_mut(&id).into_iter().for_each(|it| it.profile.note_shown_a_gateway());
+    }
+
+    pub fn note_mark_of_kafkajs(&mut self, id: ConnectionId) {
+        self.open.get_mut(&id).into_iter().for_each(|it| it.profile.note_mark_of_kafkajs());
     }
 
     /// What a leader must know to treat a tunnel as this connection.

@@ -457,7 +457,7 @@ impl Api {
         self.metadata.invalidate(delta);
         self.producer_nudges.handle_image(now.at, self.me, image, delta);
         self.split_sends.handle_image(now.at, image, delta);
-        self.gateway.handle_image(now.at);
+        self.gateway.handle_image(now.at, image, delta);
         referrals::handle_image(now.at, image, delta, &mut self.connections);
         self.arrivals.review_soon();
         self.recompressing.handle_image(image, delta);

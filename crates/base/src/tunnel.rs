@@ -7,7 +7,7 @@ use std::net::{IpAddr, SocketAddr};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::PartitionId;
+use crate::{BrokerId, PartitionId};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum TunnelMessage {
@@ -15,6 +15,10 @@ pub enum TunnelMessage {
     ToGateway(FromTunnel),
     /// Of no tunnel: the receiver was shown as its gateway to the client at this address, whose id has this checksum.
     Shown(IpAddr, u32),
+    /// Such a client is sent to this broker, and may have another for its gateway that still serves.
+    Contested(IpAddr, u32, BrokerId),
+    /// Such a client has sent what only KafkaJS does.
+    OfKafkaJs(IpAddr, u32),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -121,4 +125,5 @@ pub enum Rewinding {
     SequenceReset { is_first: bool },
     MayOvertake { is_wide: bool },
     Abandoned,
+    LostCount,
 }

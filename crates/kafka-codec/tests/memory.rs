@@ -54,10 +54,12 @@ fn no_array_of_tiny_elements_takes_much_memory() {
         for count in [1000, 100_000, 500_000, 4_000_000] {
             let body = topics(count, element);
             let bare = allocated_by(|| MetadataRequest::decode(&mut body.clone(), 9));
-            let budgeted =
-                allocated_by(|| decode::<MetadataRequest>(body.clone(), 9, usize::MAX, Density::Usual));
-            println!("a frame of {} bytes takes {bare} bare, and {budgeted} on a budget", body.len());
-            assert!(budgeted <= (body.len() * 64 + (512 << 10)).min(100 << 20));
+            for density in [Density::Usual, Density::High] {
+                let budgeted =
+                    allocated_by(|| decode::<MetadataRequest>(body.clone(), 9, usize::MAX, density));
+                println!("a frame of {} bytes takes {bare} bare, and {budgeted} on a budget", body.len());
+                assert!(budgeted <= (body.len() * 64 + (512 << 10)).min(100 << 20));
+            }
         }
     }
 }
@@ -65,10 +67,12 @@ fn no_array_of_tiny_elements_takes_much_memory() {
 #[test]
 fn an_array_of_two_billion_takes_nothing() {
     let body = Bytes::from_static(&[0x7f, 0xff, 0xff, 0xff, 0, 0]);
-    assert!(
-        allocated_by(|| decode::<MetadataRequest>(body, 1, usize::MAX, Density::Usual).err().unwrap())
-            < 64 << 10
-    );
+    for density in [Density::Usual, Density::High] {
+        assert!(
+            allocated_by(|| decode::<MetadataRequest>(body.clone(), 1, usize::MAX, density).err().unwrap())
+                < 64 << 10
+        );
+    }
 }
 
 #[test]

@@ -25,8 +25,8 @@ pub use control::{
 };
 pub use data::{DataInput, DataOutput, DataOutputs, DataPlane, ToClient};
 pub use scheduler::{
-    ClientLimits, Driver, FairQueue, Incoming, Key, Lap, ParseJob, Parsed, Pressure, Priority, Scheduler,
-    Socket, Tenant, TenantId, line_of,
+    ClientLimits, Driver, FairQueue, Incoming, Keepalive, Key, Lap, ParseJob, Parsed, Pressure, Priority,
+    Scheduler, Socket, Tenant, TenantId, line_of,
 };
 pub use shoal_api::{
     AuditProgress, ConnectionId, Expected, FromBorrower, Malformed, Origin, PasswordCheck, Passwords, Policy,

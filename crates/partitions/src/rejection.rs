@@ -60,7 +60,7 @@ pub fn code_of(refusal: Refusal) -> ErrorCode {
         Refusal::StaleProducerEpoch => ErrorCode::InvalidProducerEpoch,
         // Told UNKNOWN_PRODUCER_ID or OUT_OF_ORDER_SEQUENCE_NUMBER, Java's producer renumbers the batch and
         // sends it again, and so stores it twice without a word. This error reaches the application.
-        Refusal::EvictedProducer => ErrorCode::UnknownServerError,
+        Refusal::EvictedProducer | Refusal::Renumbered => ErrorCode::UnknownServerError,
     }
 }
 
@@ -68,6 +68,9 @@ impl From<Refusal> for Rejection {
     fn from(refusal: Refusal) -> Self {
         let message = match refusal {
             Refusal::EvictedProducer => Some(EVICTED_MESSAGE),
+            Refusal::Renumbered => Some(
+                "A record of this batch is stored already, under the producer's last epoch. The batch was not stored again.",
+            ),
             Refusal::ReusedSequence => {
                 Some("An earlier batch had this sequence. Abort the transaction, and do it again.")
             }

@@ -57,7 +57,33 @@ pub fn may_share_a_record(
     most_bytes: usize,
     inflated: &mut usize,
 ) -> Result<bool, RecordError> {
-    let hash = |it: Record<'_>| BuildHasherDefault::<DefaultHasher>::new().hash_one((it.key, it.value));
+    share_a_record(sent, stored, most_bytes, inflated, false)
+}
+
+/// The same for a record that its producer has also given the same timestamp.
+pub fn may_share_a_dated_record(
+    sent: &NewBatch,
+    stored: &Batch,
+    most_bytes: usize,
+    inflated: &mut usize,
+) -> Result<bool, RecordError> {
+    share_a_record(sent, stored, most_bytes, inflated, true)
+}
+
+fn share_a_record(
+    sent: &NewBatch,
+    stored: &Batch,
+    most_bytes: usize,
+    inflated: &mut usize,
+    is_dated: bool,
+) -> Result<bool, RecordError> {
+    let hash = |it: Record<'_>| {
+        BuildHasherDefault::<DefaultHasher>::new().hash_one((
+            it.key,
+            it.value,
+            is_dated.then_some(it.created),
+        ))
+    };
     with_records(sent, stored, most_bytes, inflated, |new, old| {
         let mut kept = BTreeSet::new();
         while let Some(record) = old.next_record()? {

@@ -26,6 +26,8 @@ pub struct Record<'a> {
     pub offset: Offset,
     /// As a consumer sees it, so the broker's time if the batch carries that.
     pub timestamp: i64,
+    /// As its producer gave it.
+    pub(crate) created: i64,
     pub key: Option<&'a [u8]>,
     /// `None` is a tombstone.
     pub value: Option<&'a [u8]>,
@@ -151,7 +153,7 @@ fn decode<'a>(
     if cut_bytes > 0 {
         let value =
             usize::try_from(varint::take(&mut rest)?).ok().map(|length| &rest[..length.min(rest.len())]);
-        return Ok(Record { offset, timestamp, key, value, encoded, cut_bytes, headers: &[] });
+        return Ok(Record { offset, timestamp, created, key, value, encoded, cut_bytes, headers: &[] });
     }
     let value = varint::take_bytes(&mut rest)?;
     let count = u32::try_from(varint::take(&mut rest)?).map_err(|_| MALFORMED)?;
@@ -163,7 +165,7 @@ fn decode<'a>(
     if !rest.is_empty() {
         return Err(MALFORMED);
     }
-    Ok(Record { offset, timestamp, key, value, encoded, cut_bytes, headers })
+    Ok(Record { offset, timestamp, created, key, value, encoded, cut_bytes, headers })
 }
 
 struct Window<'a> {

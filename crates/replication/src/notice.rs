@@ -98,6 +98,8 @@ pub enum Refusal {
     EvictedProducer,
     #[error("the log does not end where a mirror's batches begin")]
     EndsElsewhere,
+    #[error("the batch has a record that its producer's last epoch has stored")]
+    Renumbered,
 }
 
 /// What a batch's connection has shown about it, which its log cannot know.
@@ -125,6 +127,8 @@ pub enum SequenceHint {
     },
     /// The same producer, which was told that the request of its last batch has failed for good.
     Abandoned,
+    /// The same producer, which has long failed at this sequence, and never takes a new epoch.
+    LostCount,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -131,11 +131,8 @@ def restart_fails_all_later_transactions_without_keys(cluster):
     return bool(stuck) and f"{len(stuck)} of {len(ends)} producers fail all later transactions ({stuck[0]})"
 
 
-@case
-def two_gateways_deliver_a_record_twice(cluster):
-    """P16, P59. The leader of a topic that consumers have paused moves, so their gateway changes. In the control it stays."""
-    cluster.grow(3)
-    lay_out(cluster, "t", *SPREAD[:2]), lay_out(cluster, "u", SPREAD[2]), lay_out(cluster, "sample", *SPREAD)
+def twelve_consumers():
+    """Their gateway is broker 3. They read t, and have paused u."""
     run = program("writer")
     for name in names_with_gateway(3, "sample")[:12]:
         said = run(
@@ -148,14 +145,39 @@ def two_gateways_deliver_a_record_twice(cluster):
         assert said == "ok", said
     assert until(30, lambda: run("return seen.length") == "12"), "the consumers did not join"
     run("p = kafka.producer(); await p.connect(); setInterval(() => p.send(to('t', 'v', 0)), 730)")
-    for replicas in [[1, 2, 3], [3, 1, 2]] * 5:
-        if FAULT:
-            lead(cluster, replicas, "u")
-        time.sleep(3)
+    return run
+
+
+def unless_delivered_once(run):
     seen = Counter(run("return seen.join(' ')").split())
     assert seen.pop("join") == 12 and len(seen) > 300, "the groups rebalanced, or read too little"
     twice = sum(it > 1 for it in seen.values())
     return twice and f"{twice} of {len(seen)} records were delivered twice, with no rebalance"
+
+
+@case
+def two_gateways_deliver_a_record_twice(cluster):
+    """P16, P59. The leader of a topic that consumers have paused moves, so their gateway changes. In the control it stays."""
+    cluster.grow(3)
+    lay_out(cluster, "t", *SPREAD[:2]), lay_out(cluster, "u", SPREAD[2]), lay_out(cluster, "sample", *SPREAD)
+    run = twelve_consumers()
+    for replicas in [[1, 2, 3], [3, 1, 2]] * 5:
+        if FAULT:
+            lead(cluster, replicas, "u")
+        time.sleep(3)
+    return unless_delivered_once(run)
+
+
+@case
+def demoted_gateway_delivers_a_record_twice(cluster):
+    """P16, P59. The link between the consumers' seed and their gateway is cut three times. In the control it stays."""
+    cluster.segment(3), cluster.grow(3)
+    lay_out(cluster, "t", [2, 1], [2, 1]), lay_out(cluster, "u", [2, 1]), lay_out(cluster, "sample", *SPREAD)
+    run = twelve_consumers()
+    for _ in range(3):
+        FAULT and cluster.cut([1], [3])
+        time.sleep(8), cluster.mend(), time.sleep(8)
+    return unless_delivered_once(run)
 
 
 @case

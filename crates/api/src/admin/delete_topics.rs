@@ -33,7 +33,11 @@ impl Handler for DeleteTopicsRequest {
         let client = api.connections.fence(call.to.connection).map_or(0, |fence| fence.deleter);
         let suspects = api.repeated_deletions.admit(
             call.now.at,
-            (call.to.connection, client),
+            (
+                call.to.connection,
+                client,
+                api.connections.profile(call.to.connection).repeating(call.to.header),
+            ),
             Duration::from_millis(self.timeout_ms.try_into().unwrap_or(0)),
             // Without a read index it does nothing, and is not told of a refusal either.
             doomed.filter(|_| call.to.read_index.is_some()).map(|topic| topic.name.to_string()).collect(),

@@ -3,7 +3,8 @@
 //!
 //! So a broker notes the deletions whose answers may not have been read, and refuses what may be their repeat with an error that
 //! no client retries by itself. Whoever means it asks once more. An answer counts as read if its connection goes on, or closes
-//! long before its client would have given up.
+//! long before its client would have given up. Java numbers its requests across connections, which shows more: whether the
+//! client that asks can be the one that asked before.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -13,6 +14,7 @@ use shoal_kafka_codec::ErrorCode;
 use shoal_metadata::{Delta, Image};
 
 use crate::ConnectionId;
+use crate::connections::Repeating;
 use crate::failure::Failure;
 
 /// Twice as long as Java's admin client goes on by default, which is the longest.
@@ -43,6 +45,20 @@ struct Deletion {
     asked: Moment,
     /// From then on its client may have given it up.
     doubted_from: Moment,
+    /// Its correlation id, if that [counts on](Repeating::Numbered).
+    number: Option<i32>,
+    /// Its connection closed soon after the answer, as that of a tool does, or of a proxy that fails.
+    has_closed_early: bool,
+}
+
+impl Deletion {
+    fn may_be_repeated_by(&self, now: Moment, repeating: Repeating) -> bool {
+        match (self.number, repeating) {
+            (Some(earlier), Repeating::Numbered { first, .. }) if self.has_closed_early => earlier < first,
+            (Some(earlier), Repeating::Numbered { last, .. }) if last <= earlier => false,
+            _ => !self.has_closed_early && self.doubted_from <= now,
+        }
+    }
 }
 
 impl RepeatedDeletions {
@@ -50,24 +66,30 @@ impl RepeatedDeletions {
     pub fn admit(
         &mut self,
         now: Moment,
-        (connection, client): (ConnectionId, u32),
+        (connection, client, repeating): (ConnectionId, u32, Repeating),
         timeout: Duration,
         names: BTreeSet<String>,
     ) -> BTreeSet<String> {
+        if repeating == Repeating::Never {
+            return BTreeSet::new();
+        }
         self.forget_old(now);
         let is_orphan = |name: &&String| self.seen.remove(*name).is_some_and(|(_, is_orphan)| is_orphan);
         let mut repeats = BTreeSet::from_iter(names.iter().filter(is_orphan).cloned());
         for earlier in self.unread.values_mut().filter(|it| it.client == client) {
             let again = Vec::from_iter(earlier.names.intersection(&names).cloned());
             again.iter().for_each(|name| _ = earlier.names.remove(name));
-            repeats.extend(again.into_iter().filter(|_| earlier.doubted_from <= now));
+            repeats.extend(again.into_iter().filter(|_| earlier.may_be_repeated_by(now, repeating)));
         }
         if !names.is_empty() {
             if self.unread.len() == MOST_CONNECTIONS {
                 self.unread.pop_first();
             }
             let doubted_from = now + (timeout / 2).max(SHORTEST_PATIENCE);
-            self.unread.insert(connection, Deletion { client, names, asked: now, doubted_from });
+            let number = if let Repeating::Numbered { last, .. } = repeating { Some(last) } else { None };
+            let deletion =
+                Deletion { client, names, asked: now, doubted_from, number, has_closed_early: false };
+            self.unread.insert(connection, deletion);
         }
         repeats
     }
@@ -102,8 +124,10 @@ impl RepeatedDeletions {
 
     pub fn poll(&mut self, now: Moment, controller: Option<BrokerId>) {
         for connection in self.closed.drain(..) {
-            if self.unread.get(&connection).is_some_and(|it| now < it.doubted_from) {
-                self.unread.remove(&connection);
+            match self.unread.get_mut(&connection).filter(|it| now < it.doubted_from) {
+                Some(Deletion { number: Some(_), has_closed_early, .. }) => *has_closed_early = true,
+                Some(_) => _ = self.unread.remove(&connection),
+                None => {}
             }
         }
         if let Some(controller) = controller

@@ -16,7 +16,7 @@ use uuid::Uuid;
 
 use super::{MissingTopics, serves};
 use crate::Api;
-use crate::connections::Reason;
+use crate::connections::{Awaited, Reason};
 use crate::data::SplitSends;
 use crate::handler::{Call, Handler};
 use crate::topics::{self, TopicKey};
@@ -59,7 +59,8 @@ impl Handler for MetadataRequest {
         let asked = asked(&self, header.version);
         let found = || asked.iter().flatten().filter_map(|key| key.find(image).ok());
         let stops_a_retry = api.split_sends.stops(now.at, &to, found(), replicas, &mut api.connections);
-        let gateway = api.gateway.choose(&to, replicas, &mut api.connections);
+        let choice = api.gateway.choose(now.at, &to, replicas, &mut api.connections);
+        let gateway = choice.map(|it| it.gateway);
         api.lists.told.note(now.at, &to, image, &mut api.connections);
         let mut write_topic = |writer: &mut Writer, topic: &Topic| {
             match gateway {
@@ -120,9 +121,10 @@ impl Handler for MetadataRequest {
             writer.error(None);
         }
         writer.no_tags();
-        match stops_a_retry {
-            true => SplitSends::refuse(now.at, to, writer.finish(), &mut api.connections),
-            false => api.connections.reply(to, writer.finish()),
+        match choice.and_then(|it| it.held_until) {
+            _ if stops_a_retry => SplitSends::refuse(now.at, to, writer.finish(), &mut api.connections),
+            Some(until) => api.connections.delay(to, Awaited::Time(writer.finish()), Some(until)),
+            None => api.connections.reply(to, writer.finish()),
         }
     }
 }

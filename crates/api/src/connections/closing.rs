@@ -60,6 +60,8 @@ reasons! {
     AuditLogFull = "audit_log_full",
     /// A leader to which this broker had passed its requests on has hung up.
     LeaderHungUp = "leader_hung_up",
+    /// The client may still fetch at its former gateway, and ends that after a close.
+    GatewayChanged = "gateway_changed",
 }
 
 /// How many connections have ended since the broker started, for each reason.

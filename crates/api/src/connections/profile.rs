@@ -49,6 +49,8 @@ pub(crate) struct ClientProfile {
     is_nameless: bool,
     /// It has asked for the versions in another version than KafkaJS does.
     has_greeted_otherwise: bool,
+    /// Its first request asked for them in KafkaJS's version, and was its client's first.
+    has_begun_as_kafkajs: bool,
     was_shown_a_gateway: bool,
     /// It has sent what only KafkaJS is known to.
     has_mark_of_kafkajs: bool,
@@ -59,6 +61,21 @@ pub(crate) struct ClientProfile {
     is_sarama: bool,
     is_franz_go: bool,
     is_kafka_python: bool,
+    /// Its client id is the one that librdkafka gives all who set none.
+    has_id_of_librdkafka: bool,
+    first_correlation: i32,
+}
+
+/// Whether an admin client sends a request again by itself, if the answer is lost.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Repeating {
+    Never,
+    Perhaps,
+    /// It does, and its correlation ids count on from one connection to the next. These are the first and the last of this one.
+    Numbered {
+        first: i32,
+        last: i32,
+    },
 }
 
 /// How the client of one fetch behaves.
@@ -66,6 +83,8 @@ pub(crate) struct ClientProfile {
 pub(crate) struct FetchHabits {
     /// It looks for its coordinator only when it joins its group, and a refused fetch makes it join.
     pub rejoins_when_refused: bool,
+    /// It fetches from each broker by itself, and does not notice if two give it the same records.
+    pub has_a_fetcher_for_each_broker: bool,
     /// For five minutes it asks nobody at all if its preferred replica is down, or has only just come up.
     pub clings_to_preferred_replica: bool,
     /// It takes no metadata in which a partition lacks a leader, and drops a response's records for one partition's error.
@@ -82,9 +101,15 @@ impl ClientProfile {
         self.has_named_software |= key == ApiKey::ApiVersions && version >= 3;
         self.has_greeted_otherwise |= key == ApiKey::ApiVersions && version != API_VERSIONS_OF_KAFKAJS;
         self.has_mark_of_kafkajs |= key == ApiKey::OffsetCommit && version == OFFSET_COMMIT_OF_KAFKAJS
-            || is_first && *request.client_id == *KAFKAJS;
+            || is_first && *request.client_id == *KAFKAJS
+            // So does Java 2.0, but only over a connection that it drops as soon as it has the answer.
+            || self.has_begun_as_kafkajs && (key, version) == (ApiKey::Metadata, METADATA_OF_KAFKAJS);
         self.can_rebootstrap |= key == ApiKey::Metadata && version >= 13;
         if is_first {
+            self.first_correlation = request.header.correlation;
+            self.has_id_of_librdkafka = *request.client_id == *b"rdkafka";
+            self.has_begun_as_kafkajs = (key, version, request.header.correlation)
+                == (ApiKey::ApiVersions, API_VERSIONS_OF_KAFKAJS, 0);
             self.is_nameless =
                 key == ApiKey::ApiVersions && !self.has_named_software && *request.client_id != *b"shoal";
             self.is_sarama = *request.client_id == *SARAMA.as_bytes();
@@ -127,6 +152,19 @@ impl ClientProfile {
     /// Whether that is still an open question.
     pub fn may_have_been_shown_a_gateway(self) -> bool {
         self.may_be_kafkajs() && !self.was_shown_a_gateway
+    }
+
+    pub fn note_mark_of_kafkajs(&mut self) {
+        self.has_mark_of_kafkajs = true;
+    }
+
+    pub fn has_mark_of_kafkajs(self) -> bool {
+        self.has_mark_of_kafkajs && self.may_be_kafkajs()
+    }
+
+    /// Whether the mark of another connection of its name holds for this one. KafkaJS greets over only one, and Java over all.
+    pub fn may_share_a_mark_of_kafkajs(self) -> bool {
+        !self.has_mark_of_kafkajs && !self.has_asked_for_versions && self.may_be_kafkajs()
     }
 
     fn may_be_kafkajs(self) -> bool {
@@ -205,10 +243,26 @@ impl ClientProfile {
         is_greeting_of_librdkafka(greeting)
     }
 
+    pub fn repeating(self, header: Header) -> Repeating {
+        if self.is_java {
+            Repeating::Numbered { first: self.first_correlation, last: header.correlation }
+        } else if self.is_librdkafka {
+            Repeating::Never
+        } else {
+            Repeating::Perhaps
+        }
+    }
+
+    /// Whether a commit of offsets may be refused because a newer connection of its client's name has committed since. Java then asks
+    /// again. Librdkafka's admin client fails, so its name must be its own. Sarama would store nothing, and say nothing.
+    pub fn commits_over_one_connection(self) -> bool {
+        self.is_java || self.is_librdkafka && !self.has_id_of_librdkafka
+    }
+
     /// KafkaJS keeps half an answer when it connects again, and then throws where no application can catch it. But it passes over a
     /// whole one that answers nothing, which would break any other client's connection.
     pub fn keeps_torn_answers(self) -> bool {
-        self.has_mark_of_kafkajs && self.may_be_kafkajs()
+        self.has_mark_of_kafkajs()
     }
 
     /// Sarama 1.45 never opens a closed connection again for an admin request.
@@ -385,6 +439,7 @@ impl ClientProfile {
         let is_old_kafka_python = version == NEWEST_FETCH_OF_OLD_KAFKA_PYTHON && !self.has_named_software;
         FetchHabits {
             rejoins_when_refused: is_kafkajs,
+            has_a_fetcher_for_each_broker: is_kafkajs,
             clings_to_preferred_replica: is_kafkajs,
             needs_every_partition: is_kafkajs,
             wants_only_records: is_old_kafka_python || is_fetch_of_kafka_go(request, version),

@@ -45,6 +45,12 @@ struct Gap {
     earliest: Sequence,
 }
 
+impl Gap {
+    fn has_lasted(&self) -> bool {
+        self.last_refused - self.first_refused >= LASTING
+    }
+}
+
 impl Gaps {
     pub fn refuse(
         &mut self,
@@ -70,7 +76,7 @@ impl Gaps {
                 gap.first_refused = now;
             }
             gap.last_refused = now;
-            let is_final = now - gap.first_refused >= LASTING
+            let is_final = gap.has_lasted()
                 || client.renumbers_after_refusal() && self.has_lost_a_batch == Some(batch.producer);
             let may_begin = in_the_log.is_producer_forgotten
                 || in_the_log.is_producer_unknown && self.may_never_fill(image, id, batch);
@@ -110,6 +116,10 @@ impl Gaps {
     /// Whether there is a reason why a log that does not know the producer might never get its earlier batches.
     pub fn may_never_fill(&self, image: &Image, id: PartitionId, batch: Sequence) -> bool {
         let has_a_namesake = |topic: &Topic| image.deleted_names().may_have_been_used(&topic.name);
-        self.has_lost_a_batch == Some(batch.producer) || image.topic(id.topic).is_some_and(has_a_namesake)
+        // The refusal may have been another leader's, or over another connection.
+        let has_lasted = self.open.get(&(id, batch.producer)).is_some_and(Gap::has_lasted);
+        has_lasted
+            || self.has_lost_a_batch == Some(batch.producer)
+            || image.topic(id.topic).is_some_and(has_a_namesake)
     }
 }

@@ -1,6 +1,7 @@
 //! The connections' side of writing and reading records. The logs' side is `shoal-partitions`.
 
 mod copies;
+mod dealings;
 mod describe_producers;
 mod fetch;
 mod gaps;

@@ -24,6 +24,7 @@ use smallvec::SmallVec;
 use smol_str::SmolStr;
 
 use super::copies::{Copied, admit_copy};
+use super::dealings::{Dealing, Dealings};
 use super::gaps::Gaps;
 use super::leadership::Hints;
 use super::recompression::Target;
@@ -195,6 +196,7 @@ impl Produce {
             is_dealt_alike && api.connections.profile(connection).bears_refusals_in_sequence();
         let while_awaited = bears_a_retry.then_some(SequenceHint::MayOvertake { is_wide: shown.is_some() });
         let rewinds = api.connections.profile(connection).may_rewind_sequences();
+        let has_a_gateway = api.connections.profile(connection).was_shown_a_gateway();
         let notes = api.connections.notes(connection).filter(|_| rewinds);
         let mut overtakes = false;
         for entry in &mut self.entries {
@@ -204,11 +206,31 @@ impl Produce {
             entry.first_record = entry.checked().map_or(0, |it| it.first_record);
             if let (Some(notes), Ok(id), Some(batch)) = (&notes, id, entry.sequence) {
                 overtakes |= notes.rewinds.overtakes(now, id, batch, entry.first_record);
+                if has_a_gateway && notes.rewinds.has_lost_count(now, id, batch) {
+                    entry.guessed = SequenceHint::LostCount;
+                }
             }
         }
         if overtakes && bears_a_retry {
             self.refuse_all(ErrorCode::NotEnoughReplicas);
         }
+        if api.connections.profile(connection).bears_refusals_in_sequence()
+            && let Some((producer, dealing)) = self.dealing()
+            && let Some(error) = api.produces.dealings.refusal(now, producer, connection, dealing)
+        {
+            self.refuse_all(error);
+        }
+    }
+
+    /// With its producer's id, if it has one, and some record has no key.
+    fn dealing(&self) -> Option<(i64, Dealing)> {
+        let producer = self.entries.first()?.sequence?.producer;
+        let mut dealing = Dealing { records: 0, places: 0 };
+        for Entry { index, first_record, .. } in &self.entries {
+            dealing.records += u64::from(*first_record);
+            dealing.places += u64::from(shoal_base::crc32c(&shoal_base::encode(&(index, first_record))));
+        }
+        self.batches().any(|(.., it)| !it.all_keyed).then_some((producer, dealing))
     }
 
     /// Must come before anything that could refuse a batch.
@@ -574,6 +596,7 @@ pub(crate) struct Produces {
     waiting: Slab<Waiting>,
     /// Those of forgotten producers, over all connections.
     gaps: Gaps,
+    dealings: Dealings,
     pub refused_after_eviction: u64,
 }
 

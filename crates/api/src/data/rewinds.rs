@@ -16,6 +16,8 @@ use shoal_partitions::SequenceHint;
 
 /// KafkaJS first retries after 0.3 s. The five retries of the send that waits last at least 7.4 s.
 const AWAITS_A_RETRY_FOR: Duration = Duration::from_secs(5);
+/// By then every send that was under way when its sequence first failed has had its five retries.
+const LOSES_COUNT_AFTER: Duration = Duration::from_secs(30);
 const MOST_NOTED: usize = 4096;
 
 #[derive(Default)]
@@ -25,6 +27,8 @@ pub(crate) struct Rewinds(FxHashMap<PartitionId, Rewind>);
 struct Rewind {
     producer: i64,
     first: i32,
+    /// When a request first failed at this sequence.
+    since: Moment,
     waits_until: Moment,
     /// It was stored, and its request failed for good.
     is_abandoned: bool,
@@ -62,6 +66,11 @@ impl Rewinds {
         }
     }
 
+    /// KafkaJS subtracts a failed send's records from its sequence, whatever was stored since, and then stands there for good.
+    pub fn has_lost_count(&self, now: Moment, id: PartitionId, batch: Sequence) -> bool {
+        self.of(id, batch).is_some_and(|it| !it.is_abandoned && it.since + LOSES_COUNT_AFTER <= now)
+    }
+
     /// Whether the batch would take the sequence of another, which is stored and will come again.
     pub fn overtakes(&self, now: Moment, id: PartitionId, batch: Sequence, first_record: u32) -> bool {
         let awaited = self.of(id, batch).filter(|it| now < it.waits_until).and_then(|it| it.stored);
@@ -94,8 +103,8 @@ impl Rewinds {
                         earlier.and_then(|it| it.stored),
                     ),
                 };
-                let Sequence { producer, first, .. } = batch;
-                self.0.insert(id, Rewind { producer, first, waits_until, is_abandoned, stored });
+                let (Sequence { producer, first, .. }, since) = (batch, earlier.map_or(now, |it| it.since));
+                self.0.insert(id, Rewind { producer, first, since, waits_until, is_abandoned, stored });
             }
         }
     }

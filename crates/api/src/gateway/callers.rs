@@ -531,7 +531,7 @@ impl Api {
             let had_jobs = caller.jobs.len();
             while let Some(job) = caller.take_finished(cx, is_review, hides_errors) {
                 if matches!(job.kind, Kind::Fetch { .. }) {
-                    self.fetches.note_answer(now.at, connection);
+                    self.fetches.note_answer(now.at, connection, &mut self.connections);
                 }
                 job.respond(now.at, &mut self.connections);
             }

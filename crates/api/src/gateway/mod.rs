@@ -4,6 +4,7 @@
 //! One that goes to a single broker is confirmed or repeated as a whole. Its consumers and admins get the same metadata.
 //!
 //! - `choice`: which broker that is. No broker remembers it, and any will pass on what it is sent.
+//! - `changes`: how a client gets from one to the next.
 //! - `job`: one request of a client, cut into a part for each partition, and the response that the parts' answers make.
 //! - `callers`: the gateway's side. It has a *tunnel* from each client's connection to each leader that this needs.
 //! - `tunnels`: the leader's side. There a tunnel is a connection like any other, with its client's rights, so the same handlers judge it.
@@ -13,6 +14,7 @@
 
 mod admission;
 mod callers;
+mod changes;
 mod choice;
 mod job;
 mod lateness;
@@ -21,9 +23,12 @@ mod tunnels;
 use std::collections::VecDeque;
 
 use shoal_base::{BrokerId, Moment, Now, Recent, TransactionMessage, TunnelMessage, Version, earliest, mark};
+use shoal_metadata::{Delta, Image};
 use shoal_partitions::{ConnectionId, ReplicaHandle};
 
 use self::callers::Callers;
+use self::changes::Changes;
+pub(crate) use self::choice::Choice;
 pub(crate) use self::job::Job;
 use self::tunnels::Tunnels;
 use crate::Api;
@@ -39,6 +44,9 @@ pub(crate) struct Gateway {
     post: Post,
     /// The clients that were shown this broker. They are served even if they have only been taken for KafkaJS, and write otherwise.
     shown: Option<Recent<ClientName, (), MOST_SHOWN>>,
+    /// The clients of which some connection, at any broker, has the mark of KafkaJS.
+    marked: Option<Recent<ClientName, (), MOST_SHOWN>>,
+    changes: Changes,
     /// The time of the last poll, if that left work for the next.
     behind_since: Option<Moment>,
 }
@@ -63,12 +71,25 @@ impl Gateway {
             tunnels: Tunnels::new(seed),
             post: Post::new(),
             shown: None,
+            marked: None,
+            changes: Changes::default(),
             behind_since: None,
         }
     }
 
-    pub fn handle_image(&mut self, now: Moment) {
+    pub fn handle_image(&mut self, now: Moment, image: &Image, delta: &Delta) {
         self.callers.review_by(now);
+        if delta.everything || !delta.brokers.is_empty() {
+            self.changes.handle_image(now, image);
+        }
+    }
+
+    /// Every live broker, and this one too.
+    fn tell_all(&mut self, said: TunnelMessage, replicas: &ReplicaHandle) {
+        for broker in replicas.image().brokers().filter(|it| it.is_live()).map(|it| it.id()) {
+            let is_around = replicas.lacks_link_to(broker);
+            self.post.push_back((FarEnd { broker, tunnel: 0, is_around }, said.clone()));
+        }
     }
 
     /// To be called for each request.
@@ -78,6 +99,12 @@ impl Gateway {
             && connections.client_name(connection).is_some_and(|it| shown.get(&it).is_some())
         {
             connections.note_shown_a_gateway(connection);
+        }
+        if let Some(marked) = &self.marked
+            && connections.profile(connection).may_share_a_mark_of_kafkajs()
+            && connections.client_name(connection).is_some_and(|it| marked.get(&it).is_some())
+        {
+            connections.note_mark_of_kafkajs(connection);
         }
     }
 
@@ -121,6 +148,12 @@ impl Api {
             TunnelMessage::ToLeader(said) => self.hear_from_gateway(now, from, said, replicas),
             TunnelMessage::Shown(host, id) => {
                 self.gateway.shown.get_or_insert_default().insert((host, id), ())
+            }
+            TunnelMessage::Contested(host, id, gateway) => {
+                self.gateway.changes.note_contest(now.at, (host, id), gateway != self.me)
+            }
+            TunnelMessage::OfKafkaJs(host, id) => {
+                self.gateway.marked.get_or_insert_default().insert((host, id), ())
             }
             TunnelMessage::ToGateway(said) => self.hear_from_leader(now, from, said, replicas),
         }

@@ -41,6 +41,11 @@ impl Handler for OffsetCommitRequest {
     }
 
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
+        if let Some(client) =
+            api.connections.client_name(call.to.connection).filter(|_| self.is_of_outsider())
+        {
+            api.groups.note_outsider(client);
+        }
         let request = *self;
         let (mut positions, mut copies, mut errors) = (Committed::new(), Vec::new(), Vec::new());
         let image = call.replicas.image();

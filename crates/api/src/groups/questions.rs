@@ -1,14 +1,14 @@
 //! Puts a request's questions to the coordinator of groups, each under the right that it needs.
 
-use shoal_base::{Moment, Now, earliest};
-use shoal_groups::{Answer, Asked, Coordinator, Question, Refusal, Sender, ShareQuestion};
+use shoal_base::{Moment, Now, Recent, earliest};
+use shoal_groups::{Answer, Asked, Coordinator, Question, Refusal, Sender, ShareQuestion, Tick};
 use shoal_kafka_codec::messages::ListGroupsResponse;
 use shoal_kafka_codec::{Encodable, ErrorCode};
 use shoal_metadata::{Image, Operation};
 use shoal_partitions::ReplicaHandle;
 
 use crate::ConnectionId;
-use crate::connections::{Connections, Reason};
+use crate::connections::{ClientName, Connections, Reason};
 use crate::failure::Failure;
 use crate::handler::Call;
 use crate::inquiries::{Inquiries, Parts};
@@ -17,6 +17,7 @@ use crate::lists::Listed;
 
 /// A group up to this size is always answered, if it is the first that a request names.
 const SMALL_GROUP_BYTES: usize = 64 << 10;
+const MOST_OUTSIDERS: usize = 1 << 14;
 
 /// A question for a group, unless it has already been refused.
 pub(crate) type Part<'a> = Result<(&'a str, Question), Failure>;
@@ -27,6 +28,8 @@ pub(crate) struct Groups {
     /// Of the request that is being handled.
     pub sender: Sender,
     pub inquiries: Inquiries<Answer>,
+    /// When the newest connection was opened over which each client has committed as no member.
+    outsiders: Recent<ClientName, Tick, MOST_OUTSIDERS>,
 }
 
 impl Groups {
@@ -35,7 +38,14 @@ impl Groups {
             coordinator: Coordinator::new(seed),
             sender: Sender::default(),
             inquiries: Inquiries::default(),
+            outsiders: Recent::default(),
         }
+    }
+
+    /// The request that is being handled commits offsets as no member.
+    pub fn note_outsider(&mut self, client: ClientName) {
+        let newest = self.outsiders.get(&client).map_or(self.sender.opened, |&it| it.max(self.sender.opened));
+        self.outsiders.insert(client, newest);
     }
 
     pub fn ask_one<R: Encodable>(
@@ -122,8 +132,13 @@ impl Groups {
         self.coordinator.poll(now, replicas);
         while let Some((connection, doubt)) = self.coordinator.next_doubt() {
             let connection = ConnectionId(connection);
+            let client = connections.client_name(connection);
+            let client = client.filter(|_| connections.profile(connection).commits_over_one_connection());
+            let newest = client.and_then(|it| self.outsiders.get(&it));
             let Some(fence) = connections.fence(connection) else { continue };
-            if fence.may_have_been_stuck(doubt) {
+            // A proxy answers a probe for a client that has gone on over another connection.
+            let is_left = newest.is_some_and(|&it| fence.opened.tick < it && it < doubt.changed);
+            if is_left || fence.may_have_been_stuck(doubt) {
                 connections.close(connection, Reason::LateRequest);
             } else {
                 let probe = fence.probe_for_offsets(doubt);

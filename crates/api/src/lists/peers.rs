@@ -66,13 +66,19 @@ impl PeerLists {
 impl Api {
     pub(crate) fn handle_ask_list(
         &mut self,
+        now: Now,
         from: BrokerId,
         serial: u64,
         shard: PartitionId,
-        replicas: &ReplicaHandle,
+        replicas: &mut ReplicaHandle,
     ) {
         let is_its = |it: &Listed| it.topic(replicas.image()).is_some_and(|it| it.id == shard.topic);
         let Some(listed) = Listed::BOTH.into_iter().find(is_its) else { return };
+        // Java merges groups by their ids, but not transactions.
+        if listed == Listed::Transactions && self.lists.is_sure_to_list(now.at, listed, shard.index) {
+            let entries = Some(encode(&Vec::<(String, shoal_transactions::Summary)>::new()));
+            return replicas.send_transaction(now, from, TransactionMessage::List { serial, entries });
+        }
         let ticket = Ticket(OF_A_PEER | self.peer_lists.answering.insert((from, serial)) as u64);
         match listed {
             Listed::Groups => self.groups.coordinator.list_shard(replicas, shard.index, ticket),

@@ -133,7 +133,7 @@ impl Api {
                 self.handle_end(now, serial, partition, end, replicas)
             }
             TransactionMessage::AskList { serial, partition } => {
-                self.handle_ask_list(from, serial, partition, replicas)
+                self.handle_ask_list(now, from, serial, partition, replicas)
             }
             TransactionMessage::Share { from: author, to, body } => self.handle_share_message(
                 now,

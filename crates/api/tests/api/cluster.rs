@@ -363,6 +363,32 @@ impl Cluster {
         self.submit(client, Request::parse(frame_of(request, version)).unwrap());
     }
 
+    /// With a client id and a correlation id.
+    pub fn send_as<R: shoal_kafka_codec::Request>(
+        &mut self,
+        client: Client,
+        (client_id, correlation): (&'static str, i32),
+        version: i16,
+        request: &R,
+    ) {
+        let mut frame = BytesMut::from(frame_from(client_id, request, version));
+        frame[4..8].copy_from_slice(&correlation.to_be_bytes());
+        self.submit(client, Request::parse(frame.freeze()).unwrap());
+    }
+
+    /// A new connection that has named its software.
+    pub fn greet_as(&mut self, broker: usize, software: &'static str, ids: (&'static str, i32)) -> Client {
+        let client = self.connect(broker);
+        self.send_as(
+            client,
+            ids,
+            3,
+            &ApiVersionsRequest::default().with_client_software_name(software.into()),
+        );
+        self.frame(client).expect("an answer");
+        client
+    }
+
     pub fn hang_up(&mut self, client: Client) {
         let Broker { api, replicas, .. } = &mut self.brokers[client.broker];
         api.handle_gone(self.now, client.id, replicas.handle());

@@ -482,3 +482,25 @@ fn a_write_goes_in_behind_a_fetch_that_its_client_gave_up() {
     assert!([(); 2].map(|()| cluster.frame(client).unwrap()).iter().all(|frame| frame.is_empty()));
     assert_eq!(cluster.brokers[0].replicas.leading(partition(0)).unwrap().high_watermark, 1);
 }
+
+#[test]
+fn a_leader_that_hears_nobody_tells_an_idle_session_of_no_end_and_no_start() {
+    let mut cluster = Cluster::new(3);
+    let client = cluster.connect(0);
+    let mut request = fetch(&[(0, 0), (1, 0), (2, 0)]).with_session_epoch(0);
+    let mut poll = |cluster: &mut Cluster| {
+        cluster.send(client, 12, &request);
+        cluster.wait(1100);
+        let response = cluster.receive::<FetchRequest>(client, 12).unwrap();
+        (request.session_id, request.session_epoch) = (response.session_id, request.session_epoch + 1);
+        request.topics.clear();
+        let partitions = response.responses.iter().flat_map(|it| &it.partitions);
+        Vec::from_iter(partitions.map(|it| (it.error_code, it.log_start_offset, it.high_watermark)))
+    };
+    assert_eq!(poll(&mut cluster), [(0, 0, 0); 3]);
+    assert_eq!(poll(&mut cluster), []);
+    cluster.silent = true;
+    assert_eq!(poll(&mut cluster), [(0, -1, -1); 3], "it says that nothing has changed");
+    cluster.silent = false;
+    assert_eq!(poll(&mut cluster), [(0, 0, 0); 3]);
+}

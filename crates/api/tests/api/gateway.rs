@@ -4,7 +4,9 @@ use shoal_api::{Origin, Request};
 use shoal_base::{NewBatch, Sequence};
 use shoal_kafka_codec::ErrorCode;
 use shoal_kafka_codec::messages::*;
-use shoal_metadata::{Admin, Done, EntityName, Operation, QuotaEntity, Record, ResourceKind};
+use shoal_metadata::{
+    Admin, BrokerHealth, BrokerState, Done, EntityName, Operation, QuotaEntity, Record, ResourceKind,
+};
 use shoal_records::Codec;
 
 use crate::cluster::{Client, Cluster, TOPIC, frame_from, partition};
@@ -361,14 +363,170 @@ fn kafkajs_is_probed_with_a_whole_frame_and_other_clients_with_a_byte() {
     }
 }
 
+/// Whether a deletion of topics is probed with a whole frame.
+fn is_probed_as_kafkajs(cluster: &mut Cluster, client: Client) -> bool {
+    cluster.wait(2000);
+    (cluster.first_bytes, cluster.whole_probes) = (0, 0);
+    cluster.send(client, 1, &of(|it: &mut DeleteTopicsRequest| it.topic_names.push(topic())));
+    assert_eq!(cluster.first_bytes + cluster.whole_probes, 1);
+    cluster.whole_probes == 1
+}
+
 #[test]
-#[should_panic(expected = "a reset would leave it a torn answer")]
 fn an_admin_of_kafkajs_with_its_own_id_is_probed_with_a_whole_frame() {
     let mut cluster = Cluster::new(1);
     let client = cluster.connect(0);
     cluster.call(client, 2, &ApiVersionsRequest::default());
     leaders(&mut cluster, client, 6);
-    cluster.wait(2000);
-    cluster.send(client, 1, &of(|it: &mut DeleteTopicsRequest| it.topic_names.push(topic())));
-    assert!(cluster.first_bytes == 0, "a reset would leave it a torn answer");
+    assert!(is_probed_as_kafkajs(&mut cluster, client), "a reset would leave it a torn answer");
+}
+
+#[test]
+fn so_it_is_at_every_broker_but_not_java_which_greets_each() {
+    let mut cluster = Cluster::new(1).upgraded();
+    let seed = cluster.connect(0);
+    cluster.call(seed, 2, &ApiVersionsRequest::default());
+    leaders(&mut cluster, seed, 6);
+    let (same, another) = (cluster.connect(1), cluster.connect_from(1, origin(9, false)));
+    assert_eq!([same, another].map(|it| is_probed_as_kafkajs(&mut cluster, it)), [true, false]);
+
+    let java = cluster.connect(1);
+    cluster.send_as(java, ("", 2), 2, &ApiVersionsRequest::default());
+    cluster.frame(java).unwrap();
+    leaders(&mut cluster, java, 6);
+    assert!(!is_probed_as_kafkajs(&mut cluster, java));
+}
+
+/// A connection to broker 0 of a client whose gateway is broker 2, with its origin.
+fn client_of_broker_2(cluster: &mut Cluster) -> (Client, Origin) {
+    let of_host = |host| {
+        let client = cluster.connect_from(0, origin(host, false));
+        (leaders(cluster, client, 6)[0] == 2).then(|| (client, origin(host, false)))
+    };
+    (0..32).find_map(of_host).unwrap()
+}
+
+/// Puts broker 2 in a state. Gives the client's gateway then, and whether that answer was held back for over a second.
+fn gateway_after(cluster: &mut Cluster, client: Client, state: Option<BrokerState>) -> (usize, bool) {
+    let (id, health) =
+        (shoal_base::BrokerId(2), cluster.image.broker(shoal_base::BrokerId(2)).unwrap().health.clone());
+    let changed = |broker_state| Record::HealthChanged(id, Box::new(BrokerHealth { broker_state, ..health }));
+    cluster.commit(state.map(changed));
+    cluster.wait(100);
+    cluster.send(
+        client,
+        6,
+        &of(|it: &mut MetadataRequest| add(it.topics.insert(Vec::new())).name = Some(topic())),
+    );
+    cluster.wait(1100);
+    let early = cluster.receive::<MetadataRequest>(client, 6);
+    cluster.wait(500);
+    let is_held = early.is_none();
+    let answer = early.or_else(|| cluster.receive::<MetadataRequest>(client, 6)).unwrap();
+    (answer.topics[0].partitions[0].leader_id.0 as usize, is_held)
+}
+
+#[test]
+fn the_answer_that_takes_a_client_from_a_gateway_that_serves_waits_for_its_calls_to_connect() {
+    let mut cluster = Cluster::new(1).upgraded();
+    let (client, from) = client_of_broker_2(&mut cluster);
+    let (stand_in, is_held) = gateway_after(&mut cluster, client, Some(BrokerState::Fenced));
+    assert!(stand_in != 2 && !is_held, "a failover waits");
+    assert_eq!(gateway_after(&mut cluster, client, Some(BrokerState::Serving)), (2, true));
+    assert_eq!(gateway_after(&mut cluster, client, None), (2, false));
+    let [other, first] = [(); 2].map(|()| cluster.connect_from(1, from.clone()));
+    cluster.call(first, 2, &ApiVersionsRequest::default());
+    assert_eq!([other, first].map(|it| gateway_after(&mut cluster, it, None)), [(2, true), (2, false)]);
+}
+
+#[test]
+fn a_consumer_is_hung_up_on_once_at_its_new_gateway_if_the_old_one_still_serves() {
+    let mut cluster = Cluster::new(1).upgraded();
+    cluster.write(0, &small());
+    let (seed, from) = client_of_broker_2(&mut cluster);
+    let is_served = |cluster: &mut Cluster, client: Client| {
+        cluster.send(client, 11, &fetch(&[(0, 0)]));
+        cluster.wait(100);
+        let is_served = cluster.frame(client).is_some();
+        assert_ne!(is_served, cluster.closed.contains(&client.id));
+        is_served
+    };
+    let old = cluster.connect_from(2, from.clone());
+    assert!(is_served(&mut cluster, old));
+
+    let (stand_in, _) = gateway_after(&mut cluster, seed, Some(BrokerState::Full));
+    let [first, second] = [(); 2].map(|()| cluster.connect_from(stand_in, from.clone()));
+    assert_eq!([first, second].map(|it| is_served(&mut cluster, it)), [false, true]);
+    gateway_after(&mut cluster, seed, None);
+    assert!(is_served(&mut cluster, second), "a slow consumer that stays is hung up on");
+
+    assert_eq!(gateway_after(&mut cluster, seed, Some(BrokerState::Serving)).0, 2);
+    let anew = cluster.connect_from(2, from);
+    assert_eq!([old, anew].map(|it| is_served(&mut cluster, it)), [false, true]);
+}
+
+/// The error for one record of producer 7 for one partition, over a connection that was shown its gateway.
+fn send_one(
+    cluster: &mut Cluster,
+    client: Client,
+    (index, first): (i32, i32),
+    key: Option<&[u8]>,
+    value: &[u8],
+) -> i16 {
+    let mut builder = shoal_records::BatchBuilder::default();
+    builder.push(1, key, Some(value));
+    let batch = builder.finish(Codec::None, Some(Sequence { producer: 7, epoch: 0, first, last: first }));
+    cluster.send(client, 7, &write(&[index], &batch).with_timeout_ms(30_000));
+    cluster.wait(2500);
+    answer(cluster, client).unwrap()[0].0
+}
+
+fn shown_a_gateway(cluster: &mut Cluster, broker: usize) -> Client {
+    let client = cluster.connect(broker);
+    leaders(cluster, client, 6);
+    client
+}
+
+#[test]
+fn a_retry_that_deals_its_record_to_another_partition_is_refused_until_it_is_a_true_one_or_fails() {
+    let (again, failed) = (ErrorCode::NotEnoughReplicas.code(), ErrorCode::UnknownServerError.code());
+    for (retries, errors) in [(&[1, 0][..], &[again, 0][..]), (&[1; 4], &[again, again, again, failed])] {
+        let mut cluster = spread(Cluster::new(2).upgraded());
+        let [lost, next] = [(); 2].map(|()| shown_a_gateway(&mut cluster, 0));
+        assert_eq!(send_one(&mut cluster, lost, (0, 0), None, b"v"), 0);
+        assert_eq!(
+            Vec::from_iter(retries.iter().map(|&it| send_one(&mut cluster, next, (it, 0), None, b"v"))),
+            errors
+        );
+        assert_eq!([0, 1].map(|index| end(&cluster, 0, index)), [1, 0]);
+        assert_eq!(send_one(&mut cluster, next, (1, 0), None, b"v"), 0, "it is a new send");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the record is stored twice")]
+fn so_it_is_at_another_gateway() {
+    let mut cluster = spread(Cluster::new(2).upgraded());
+    for (broker, index) in [(0, 0), (1, 1)] {
+        let client = shown_a_gateway(&mut cluster, broker);
+        send_one(&mut cluster, client, (index, 0), None, b"v");
+    }
+    assert!(end(&cluster, 0, 0) + end(&cluster, 0, 1) == 1, "the record is stored twice");
+}
+
+#[test]
+fn a_producer_that_has_lost_count_goes_on_after_half_a_minute_but_repeats_no_record() {
+    for first in [1, 9] {
+        let mut cluster = spread(Cluster::new(2).upgraded());
+        let (client, key) = (shown_a_gateway(&mut cluster, 0), Some(&b"k"[..]));
+        for number in 0..4 {
+            assert_eq!(send_one(&mut cluster, client, (1, number), key, &[number as u8]), 0);
+        }
+        assert!((0..12).all(|_| send_one(&mut cluster, client, (1, first), key, b"new") != 0));
+        cluster.wait(3000);
+        assert_ne!(send_one(&mut cluster, client, (1, first), key, &[0]), 0);
+        assert_eq!(send_one(&mut cluster, client, (1, first), key, b"new"), 0);
+        assert_eq!(send_one(&mut cluster, client, (1, first + 1), key, b"next"), 0);
+        assert_eq!(end(&cluster, 1, 1), 6);
+    }
 }

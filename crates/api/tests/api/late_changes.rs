@@ -158,3 +158,55 @@ fn any_broker_refuses_it_once_if_the_controller_failed_about_then() {
         assert_eq!(deletes(&mut cluster, 1), [!is_repeat, true]);
     }
 }
+
+/// One client deletes the topic, which is then made anew. Gives whether the next one's deletion reaches the controller. Each
+/// connection has its first correlation id.
+fn deletes_again(software: &'static str, [first, second]: [i32; 2], closes_at_once: bool) -> bool {
+    let mut cluster = Cluster::new(1);
+    follow(&mut cluster, 0);
+    let delete = |cluster: &mut Cluster, correlation| {
+        let client = cluster.greet_as(0, software, ("", correlation));
+        cluster.send_as(client, ("", correlation + 1), 5, &deletion());
+        cluster.wait(300);
+        cluster.asked.pop_front().map(|(token, _)| (client, token))
+    };
+    let (client, token) = delete(&mut cluster, first).unwrap();
+    cluster.commit([Record::TopicDeleted(TopicId(0))]);
+    cluster.brokers[0].api.handle_admin_reply(token, Ok(Done::at(cluster.image.index)));
+    cluster.create(TOPIC, Uuid::from_u128(5), 1);
+    closes_at_once.then(|| cluster.hang_up(client));
+    cluster.wait(6000);
+    delete(&mut cluster, second).is_some()
+}
+
+#[test]
+fn javas_repeat_of_a_deletion_is_told_from_a_second_run_of_a_tool_by_its_correlation_ids() {
+    for closes_at_once in [true, false] {
+        assert!(!deletes_again("apache-kafka-java", [2, 4], closes_at_once));
+        assert!(deletes_again("apache-kafka-java", [2, 2], closes_at_once));
+    }
+}
+
+#[test]
+#[should_panic(expected = "the repeat takes the new topic")]
+fn so_is_that_of_franz_go_after_a_proxy_has_taken_the_answer() {
+    assert!(!deletes_again("kgo", [0, 0], true), "the repeat takes the new topic");
+}
+
+#[test]
+fn a_deletion_of_librdkafka_is_never_taken_for_a_repeat() {
+    assert!(deletes_again("librdkafka", [1, 1], false));
+}
+
+#[test]
+#[should_panic(expected = "an idle client bars another's deletion")]
+fn nor_is_that_of_a_second_franz_go() {
+    assert!(deletes_again("kgo", [0, 0], false), "an idle client bars another's deletion");
+}
+
+#[test]
+#[should_panic(expected = "it undoes the later change")]
+fn a_harmless_change_that_a_proxy_has_held_is_refused() {
+    let (mut cluster, client) = overtaken();
+    assert!(!passes(&mut cluster, client, false), "it undoes the later change");
+}

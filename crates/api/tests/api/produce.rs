@@ -279,15 +279,34 @@ fn a_base_timestamp_beyond_the_limit_is_refused_although_no_record_has_it() {
     }
 }
 
-/// `journal/bugs/new-epoch-stores-twice.md`. The same bytes may be a second record, which must not be dropped.
+/// `journal/bugs/new-epoch-stores-twice.md`. The same bytes may be a second record, which must not be dropped, or a retry.
 #[test]
-fn the_same_records_in_a_new_epoch_are_a_new_write() {
+fn a_new_epoch_that_begins_with_a_record_of_the_last_is_refused_and_an_equal_one_of_another_time_is_stored() {
+    for timestamps in ["CreateTime", "LogAppendTime"] {
+        let mut cluster = Cluster::new(1);
+        cluster.configure("message.timestamp.type", timestamps);
+        let mut write = |epoch, first: i32, times: &[i64]| {
+            let sequence = Sequence { producer: 1, epoch, first, last: first + times.len() as i32 - 1 };
+            let answer = cluster.write(0, &batch(times, 5, Codec::None, Some(sequence)));
+            (answer.error_code, answer.base_offset)
+        };
+        let refused = (ErrorCode::UnknownServerError.code(), -1);
+        assert_eq!([write(0, 0, &[1]), write(0, 1, &[2])], [(0, 0), (0, 1)]);
+        assert_eq!([write(1, 0, &[1]), write(2, 0, &[2, 3]), write(3, 0, &[4])], [refused, refused, (0, 2)]);
+        assert_eq!(write(14, 0, &[4]), (0, 3), "the application insists");
+    }
+}
+
+#[test]
+fn a_producer_that_the_log_does_not_know_begins_midway_once_it_has_long_sent_nothing_earlier() {
     let mut cluster = Cluster::new(1);
-    let offsets = [0, 1].map(|epoch| {
-        let sequence = Sequence { producer: 1, epoch, first: 0, last: 0 };
-        cluster.write(0, &batch(&[1], 5, Codec::None, Some(sequence))).base_offset
-    });
-    assert_eq!(offsets, [0, 1]);
+    let client = cluster.connect(0);
+    let second = batch(&[1], 5, Codec::None, Some(Sequence { producer: 1, epoch: 0, first: 1, last: 1 }));
+    let errors = Vec::from_iter((0..12).map(|_| {
+        cluster.wait(1000);
+        outcomes(&cluster.call(client, 9, &produce(&[(0, &second)])))[0].0
+    }));
+    assert_eq!((&errors[..11], errors[11]), (&[ErrorCode::RequestTimedOut.code(); 11][..], 0));
 }
 
 pub fn write_one(cluster: &mut Cluster, client: Client, producer: i64, epoch: i16, timestamp: i64) -> i16 {

@@ -11,7 +11,7 @@ use shoal_base::{Frame, Moment, mark};
 
 use super::messages::{Order, Reading, Status};
 use super::{ALLOWANCE, SHORT_ALLOWANCE, Threads, Transport};
-use crate::{ConnectionId, Expected, Incoming, Request, Socket, TenantId};
+use crate::{ConnectionId, Expected, Incoming, Keepalive, Request, Socket, TenantId};
 
 pub struct Client<T> {
     pub id: ConnectionId,
@@ -264,8 +264,8 @@ impl<T: Transport> Socket for Client<T> {
         self.here().is_some_and(|here| here.is_broken())
     }
 
-    fn probe_often(&self, does: bool) -> bool {
-        self.here().is_some_and(|here| here.probe_often(does))
+    fn keep_alive(&self, how: Keepalive) -> bool {
+        self.here().is_some_and(|here| here.keep_alive(how))
     }
 
     fn is_out_of_reach(&self) -> bool {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use shoal_base::Frame;
 
 use super::Orders;
-use crate::{ConnectionId, Expected, Incoming, Request};
+use crate::{ConnectionId, Expected, Incoming, Keepalive, Request};
 
 /// For how long a request's batches are tried. Most honest ones need a hundredth of this.
 pub const ALLOWANCE: Duration = Duration::from_millis(3);
@@ -63,7 +63,7 @@ pub trait Transport {
     fn has_hung_up(&self) -> bool;
     fn is_broken(&self) -> bool;
     fn is_acknowledged(&self) -> bool;
-    fn probe_often(&self, _: bool) -> bool {
+    fn keep_alive(&self, _: Keepalive) -> bool {
         false
     }
     fn is_out_of_reach(&self) -> bool {

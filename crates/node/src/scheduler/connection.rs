@@ -103,8 +103,7 @@ pub struct Connection<S> {
     pub has_sent_ahead: bool,
     /// Since when its request has waited for the client's kernel to acknowledge all that was sent.
     pub probed_at: Option<Moment>,
-    /// See [`shoal_api::Request::rules_out_operator`].
-    pub is_of_application: bool,
+    pub suspicion: super::outages::Suspicion,
     /// See [`Expected::BareToken`].
     pub sends_bare_tokens: bool,
     /// How many of its requests have gone in. One that is larger than any step of a login counts as several.
@@ -143,7 +142,7 @@ impl<S: Socket> Connection<S> {
             is_abandoned: false,
             has_sent_ahead: false,
             probed_at: None,
-            is_of_application: false,
+            suspicion: Default::default(),
             sends_bare_tokens: false,
             requests: 0,
             awaits_writes: false,

@@ -27,11 +27,11 @@ pub trait Socket {
     fn is_broken(&self) -> bool;
     /// The client's kernel is known to have taken every answer. This may cost a system call.
     fn is_acknowledged(&self) -> bool;
-    /// Whether the kernel is to probe the client after each second of silence. Returns whether that could be set.
-    fn probe_often(&self, _: bool) -> bool {
+    /// Returns whether that could be set.
+    fn keep_alive(&self, _: Keepalive) -> bool {
         false
     }
-    /// The last such probe is overdue. This costs a system call.
+    /// The last of the frequent probes is overdue. This costs a system call.
     fn is_out_of_reach(&self) -> bool {
         false
     }
@@ -40,6 +40,16 @@ pub trait Socket {
     fn held_bytes(&self) -> usize;
     /// When bytes last moved either way.
     fn moved_at(&self) -> Moment;
+}
+
+/// How the kernel probes a silent client.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Keepalive {
+    Rarely,
+    /// Each second.
+    Often,
+    /// The same, and it breaks the connection if two probes in a row go unanswered.
+    Strictly,
 }
 
 pub enum Incoming {

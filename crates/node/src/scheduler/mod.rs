@@ -49,7 +49,7 @@ use slab::Slab;
 
 pub use self::connection::MAX_UNWRITTEN_BYTES;
 use self::connection::{Connection, Resource, State};
-pub use self::driver::{Driver, Incoming, Lap, Socket};
+pub use self::driver::{Driver, Incoming, Keepalive, Lap, Socket};
 pub use self::fair_queue::{FairQueue, Key, Priority};
 pub use self::followers::Followers;
 use self::intake::Intake;

@@ -2,6 +2,8 @@
 //!
 //! Such a request may be one that its client gave up long ago, without closing its socket. Its own packets do not show that,
 //! and the kernel forgets its unanswered keep-alive probes as soon as any packet arrives. So they are looked at meanwhile.
+//!
+//! Only so many connections are, and for so long. After that the kernel breaks one in an outage, if its client is known to leave sockets open.
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
@@ -11,7 +13,7 @@ use shoal_api::{ConnectionId, Request};
 use shoal_base::Moment;
 
 use super::connection::Connection;
-use super::{Scheduler, Socket};
+use super::{Keepalive, Scheduler, Socket};
 
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 /// After its greeting, or its last request as an operator.
@@ -27,6 +29,34 @@ pub struct Outages {
     next_look: Option<Moment>,
 }
 
+/// What a connection's requests have shown.
+#[derive(Default)]
+pub struct Suspicion {
+    /// See [`Request::may_precede_operator`].
+    leaves_socket_open: bool,
+    is_of_operator: bool,
+    /// See [`Request::rules_out_operator`].
+    is_of_application: bool,
+    /// Its socket is probed [strictly](Keepalive::Strictly).
+    is_strict: bool,
+}
+
+impl Suspicion {
+    /// For a connection that is not watched. Returns whether it could be set.
+    fn leave_to_the_kernel(&mut self, socket: &impl Socket) -> bool {
+        let is_strict = self.needs_strictness();
+        let is_set = socket.keep_alive(if is_strict { Keepalive::Strictly } else { Keepalive::Rarely });
+        if is_set {
+            self.is_strict = is_strict;
+        }
+        is_set
+    }
+
+    fn needs_strictness(&self) -> bool {
+        self.leaves_socket_open && (self.is_of_operator || !self.is_of_application)
+    }
+}
+
 struct Watched {
     until: Moment,
     /// Otherwise its first such request may yet come, and be the one that is stuck.
@@ -37,22 +67,34 @@ struct Watched {
 
 impl Outages {
     pub fn note(&mut self, now: Moment, connection: &mut Connection<impl Socket>, request: &mut Request) {
-        connection.is_of_application |= request.rules_out_operator();
+        let Connection { suspicion, socket, .. } = connection;
+        suspicion.is_of_application |= request.rules_out_operator();
+        if suspicion.is_strict && !suspicion.needs_strictness() {
+            suspicion.leave_to_the_kernel(socket);
+        }
         if request.is_about_records() {
             return;
         }
         let (is_operator, until) = (request.is_of_operator(), now + WATCHED_FOR);
+        suspicion.is_of_operator |= is_operator;
+        suspicion.leaves_socket_open |= request.may_precede_operator();
         let has_room = match is_operator {
             true => self.operators < MOST_WATCHED,
             false => request.may_precede_operator() && self.watched.len() - self.operators < MOST_WATCHED,
         };
         let watched = match self.watched.entry(connection.id) {
             Entry::Occupied(it) => it.into_mut(),
-            Entry::Vacant(it) if has_room && connection.socket.probe_often(true) => {
+            Entry::Vacant(it) if has_room && socket.keep_alive(Keepalive::Often) => {
+                suspicion.is_strict = false;
                 self.next_look.get_or_insert(now + LOOK_EVERY);
                 it.insert(Watched { until, is_operator: false, was_out_of_reach: false })
             }
-            Entry::Vacant(_) => return,
+            Entry::Vacant(_) => {
+                if suspicion.needs_strictness() && !suspicion.is_strict {
+                    suspicion.leave_to_the_kernel(socket);
+                }
+                return;
+            }
         };
         request.follows_outage |= std::mem::take(&mut watched.was_out_of_reach);
         if is_operator {
@@ -73,10 +115,11 @@ impl<S: Socket> Scheduler<S> {
             return;
         }
         watched.retain(|id, it| {
-            let Some(connection) = slots.get(id).map(|&slot| &connections[slot]) else { return false };
-            let is_due = now < it.until && (it.is_operator || !connection.is_of_application);
-            it.was_out_of_reach = it.was_out_of_reach || connection.socket.is_out_of_reach();
-            it.was_out_of_reach || is_due || !connection.socket.probe_often(false)
+            let Some(&slot) = slots.get(id) else { return false };
+            let Connection { suspicion, socket, .. } = &mut *connections[slot];
+            let is_due = now < it.until && (it.is_operator || !suspicion.is_of_application);
+            it.was_out_of_reach = it.was_out_of_reach || socket.is_out_of_reach();
+            it.was_out_of_reach || is_due || !suspicion.leave_to_the_kernel(socket)
         });
         *operators = watched.values().filter(|it| it.is_operator).count();
         *next_look = (!watched.is_empty()).then_some(now + LOOK_EVERY);

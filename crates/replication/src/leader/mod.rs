@@ -169,6 +169,9 @@ impl Leader {
             SequenceCheck::Unknowable => {
                 cx.refuse_once_confirmed(self.id, writer.waiter, Refusal::EvictedProducer)
             }
+            SequenceCheck::Renumbered => {
+                cx.refuse_once_confirmed(self.id, writer.waiter, Refusal::Renumbered)
+            }
             SequenceCheck::Reused => return Err(Refusal::ReusedSequence),
             SequenceCheck::OutsideTransaction => return Err(Refusal::OutsideTransaction),
             SequenceCheck::StaleEpoch => return Err(Refusal::StaleProducerEpoch),

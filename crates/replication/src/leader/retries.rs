@@ -6,6 +6,7 @@
 //! | Epoch and sequence | Its producer's transaction | Contents | Answer |
 //! |---|---|---|---|
 //! | An older epoch | | | `StaleEpoch` |
+//! | A newer epoch's first | None | A record of the last epoch's, with its timestamp | `Renumbered` |
 //! | The next, or a newer epoch's first | | | New |
 //! | Further ahead, or midway for a producer that the log does not know | | | `OutOfOrder`, or new as a [`SequenceHint::First`] |
 //! | Perhaps used, by an evicted producer | | | `Unknowable`, or new as a [`SequenceHint::Replacement`], [`SequenceHint::NewEpoch`] or [`SequenceHint::Redone`] |
@@ -21,7 +22,8 @@
 //! A batch is *apart* if it begins as the last one did, and is seen to share no record with any that it overlaps. Sarama
 //! can look like KafkaJS, and cuts its batches anew for a retry.
 //!
-//! Behind a [`SequenceHint::Abandoned`] batch one need not be apart.
+//! Behind a [`SequenceHint::Abandoned`] batch one need not be apart. One that has [`SequenceHint::LostCount`] may begin anywhere, if it shares no
+//! record with any remembered batch.
 //!
 //! What begins as the last batch did, and is not its retry, is `Unknowable` in its connection's first request, since KafkaJS deals
 //! out records without keys anew for a retry. What would be new is refused for now if it [may overtake](SequenceHint::MayOvertake) that retry.
@@ -35,7 +37,9 @@ use std::task::Poll;
 use std::time::Duration;
 
 use shoal_base::{Batch, BrokerId, NewBatch, Offset, PartitionId, Sequence};
-use shoal_records::{Likeness, RecordError, has_same_bytes, likeness, may_share_a_record};
+use shoal_records::{
+    Likeness, RecordError, has_same_bytes, likeness, may_share_a_dated_record, may_share_a_record,
+};
 use shoal_storage::{Lookup, Original, SequenceCheck};
 
 use super::Leader;
@@ -47,6 +51,8 @@ use crate::notice::{Notice, Refusal, SequenceHint, Writer};
 /// What all comparisons of a broker may go through in a second, since writers wait meanwhile.
 const COMPARED_BYTES_A_SECOND: usize = 16 << 20;
 const CHECKSUMS_A_MESSAGE: usize = 4096;
+/// Each refusal costs a client an epoch, and it has no more batches in doubt. After that, it is the application that repeats the record.
+const EPOCHS_IN_DOUBT: i16 = 10;
 
 enum Verdict {
     Retry(Original),
@@ -112,12 +118,18 @@ impl Leader {
             && !header.is_transactional()
             && header.sequence().is_some_and(begins_midway);
         let check = if is_in_doubt { OutOfOrder } else { check };
+        if let Some(sequence) = header.sequence().filter(|it| check == Next && it.first == 0 && it.epoch > 0)
+            && !header.is_transactional()
+        {
+            return self.next_unless_renumbered(cx, batch, sequence);
+        }
         let Some(sequence) = header.sequence().filter(|_| check != Next) else { return Ok(Some(check)) };
         let began = log.transactions().open().get(&sequence.producer).map(|open| open.first);
         let is_used = header.is_transactional() && log.has_used(sequence);
         let may_be_wound_back =
             matches!(shown, SequenceHint::SequenceReset { .. } | SequenceHint::MayOvertake { is_wide: true })
-                && log.begins_as_last(sequence);
+                && log.begins_as_last(sequence)
+                || shown == SequenceHint::LostCount && log.knows_producer(sequence.producer);
         let is_abandoned = shown == SequenceHint::Abandoned && log.begins_as_last(sequence);
         let settled = match (check, shown) {
             (_, SequenceHint::Redone) if is_used && began.is_none() => Some(Next),
@@ -126,7 +138,7 @@ impl Leader {
             _ if is_used => Some(Reused),
             (OutOfOrder, SequenceHint::First) | (Unknowable, SequenceHint::Redone) => Some(Next),
             (OutOfOrder, _) if is_abandoned => Some(Next),
-            (OutOfOrder, _) if may_be_wound_back => return self.next_if_apart(cx, batch, sequence),
+            (OutOfOrder, _) if may_be_wound_back => return self.next_if_apart(cx, batch, sequence, shown),
             (Unknowable, SequenceHint::NewEpoch) if sequence.first == 0 => Some(Next),
             _ => Some(check),
         };
@@ -142,7 +154,7 @@ impl Leader {
             Verdict::Unknowable if shown != SequenceHint::Replacement => Unknowable,
             Verdict::OtherRecords if header.is_transactional() => Reused,
             _ if is_last || is_abandoned => Next,
-            _ if may_be_wound_back => return self.next_if_apart(cx, batch, sequence),
+            _ if may_be_wound_back => return self.next_if_apart(cx, batch, sequence, shown),
             _ => OutOfOrder,
         }))
     }
@@ -153,14 +165,43 @@ impl Leader {
         cx: &mut Context,
         batch: &NewBatch,
         sequence: Sequence,
+        shown: SequenceHint,
     ) -> Result<Option<SequenceCheck>, Refusal> {
-        for original in Vec::from_iter(cx.log(self.id).reaching(sequence)) {
+        let log = cx.log(self.id);
+        let originals = match log.last_epoch_of_producer(sequence.producer) {
+            Some((_, all)) if shown == SequenceHint::LostCount && !log.begins_as_last(sequence) => {
+                Vec::from_iter(all)
+            }
+            _ => Vec::from_iter(log.reaching(sequence)),
+        };
+        for original in originals {
             let Poll::Ready(stored) = read(cx, self.id, &original) else { return Ok(None) };
             let count = original.end_offset - original.base_offset;
             let whole = stored.filter(|it| count == Offset::from(it.header().record_count()));
             let shares = whole.map(|it| within_budget(cx, batch, &it, may_share_a_record)).transpose()?;
             if shares.flatten() != Some(false) {
                 return Ok(Some(SequenceCheck::OutOfOrder));
+            }
+        }
+        Ok(Some(SequenceCheck::Next))
+    }
+
+    /// When one record times out, librdkafka takes a new epoch, and numbers anew all that has no answer, in every partition. An
+    /// application may also send an equal record, so the batch can only be refused. `None` while an original is read from the disk.
+    fn next_unless_renumbered(
+        &self,
+        cx: &mut Context,
+        batch: &NewBatch,
+        sequence: Sequence,
+    ) -> Result<Option<SequenceCheck>, Refusal> {
+        let last = cx.log(self.id).last_epoch_of_producer(sequence.producer);
+        let last = last.filter(|it| (1..=EPOCHS_IN_DOUBT).contains(&sequence.epoch.saturating_sub(it.0)));
+        for original in Vec::from_iter(last.into_iter().flat_map(|it| it.1)) {
+            let Poll::Ready(stored) = read(cx, self.id, &original) else { return Ok(None) };
+            let shares =
+                stored.map(|it| within_budget(cx, batch, &it, may_share_a_dated_record)).transpose()?;
+            if shares.flatten() == Some(true) {
+                return Ok(Some(SequenceCheck::Renumbered));
             }
         }
         Ok(Some(SequenceCheck::Next))

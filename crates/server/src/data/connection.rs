@@ -12,7 +12,7 @@ use std::time::Duration;
 use mio::Registry;
 use shoal_base::{Frame, Moment};
 use shoal_node::clients::{Ahead, Transport};
-use shoal_node::{ConnectionId, Expected, Incoming, Malformed, Request};
+use shoal_node::{ConnectionId, Expected, Incoming, Keepalive, Malformed, Request};
 
 use crate::certified_clients::Shown;
 use crate::clock;
@@ -160,8 +160,8 @@ impl Transport for Connection {
         self.framed.stream.is_broken()
     }
 
-    fn probe_often(&self, does: bool) -> bool {
-        self.framed.stream.probe_often(does).is_ok()
+    fn keep_alive(&self, how: Keepalive) -> bool {
+        self.framed.stream.keep_alive(how).is_ok()
     }
 
     fn is_out_of_reach(&self) -> bool {

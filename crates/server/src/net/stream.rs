@@ -11,6 +11,7 @@ use bytes::BytesMut;
 use mio::event::Event;
 use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
+use shoal_node::Keepalive;
 use shoal_tls::rustls::Connection;
 use socket2::{SockRef, TcpKeepalive};
 
@@ -98,11 +99,15 @@ impl Stream {
     /// Sends without delay, and breaks two minutes after the other machine has vanished, if it is idle.
     pub fn tune(&self) -> io::Result<()> {
         self.socket.tcp.set_nodelay(true)?;
-        self.probe_often(false)
+        self.keep_alive(Keepalive::Rarely)
     }
 
-    pub fn probe_often(&self, does: bool) -> io::Result<()> {
-        let (first, then, count) = if does { (1, 1, 120) } else { (60, 10, 6) };
+    pub fn keep_alive(&self, how: Keepalive) -> io::Result<()> {
+        let (first, then, count) = match how {
+            Keepalive::Rarely => (60, 10, 6),
+            Keepalive::Often => (1, 1, 120),
+            Keepalive::Strictly => (1, 1, 2),
+        };
         let probes = TcpKeepalive::new().with_time(Duration::from_secs(first)).with_retries(count);
         SockRef::from(&self.socket.tcp).set_tcp_keepalive(&probes.with_interval(Duration::from_secs(then)))
     }

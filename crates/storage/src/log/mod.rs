@@ -278,6 +278,11 @@ impl Log {
         self.state.producers.reaching(sequence)
     }
 
+    /// The producer's last epoch here, and those of its batches that it may send again, newest first.
+    pub fn last_epoch_of_producer(&self, producer: i64) -> Option<(i16, impl Iterator<Item = Original>)> {
+        self.state.producers.last_epoch(producer)
+    }
+
     /// Whether its producer's last batch had the same first sequence.
     pub fn begins_as_last(&self, sequence: Sequence) -> bool {
         self.state.producers.begins_as_last(sequence)

@@ -46,6 +46,8 @@ pub enum SequenceCheck {
     OutsideTransaction,
     /// The producer's state was evicted, and the batch may be one that the log has already taken or passed.
     Unknowable,
+    /// The batch begins an epoch with a record that the last one has stored. Only a leader finds that out.
+    Renumbered,
 }
 
 impl From<Original> for SequenceCheck {
@@ -448,6 +450,15 @@ impl Producers {
 
     pub fn reaching(&self, sequence: Sequence) -> impl Iterator<Item = Original> {
         self.awaited_in_epoch(sequence).filter(move |it| it.reaches(sequence.first)).map(Sent::original)
+    }
+
+    /// The producer's last epoch here, and those of its batches that it may send again, newest first.
+    pub fn last_epoch(&self, producer: i64) -> Option<(i16, impl Iterator<Item = Original>)> {
+        let epoch = self.known.get(producer)?.sent.last()?.epoch;
+        Some((
+            epoch,
+            self.awaited_in_epoch(Sequence { producer, epoch, first: 0, last: 0 }).map(Sent::original),
+        ))
     }
 
     fn awaited_in_epoch(&self, Sequence { producer, epoch, .. }: Sequence) -> impl Iterator<Item = &Sent> {

@@ -413,14 +413,17 @@ impl Cursor {
             return Err(ErrorCode::NotLeaderOrFollower);
         }
         // A new leader's high watermark may lag the last one's, and must not pass for the partition's end.
-        let mut misleading = !is_settled;
-        // Nor must a deposed leader's. An answer with records waits at the barrier for their sake.
-        if !misleading && self.offset >= offsets.end_for(isolation) && !self.may_tell_end(cx, id, terms)? {
-            (misleading, part.expecting) = (true, Some(Expecting::End));
+        // Nor must a deposed leader's, or its start. An answer with records waits at the barrier for their sake.
+        if is_settled && self.offset >= offsets.end_for(isolation) && !self.may_tell_end(cx, id, terms)? {
+            part.expecting = Some(Expecting::End);
         }
         part.is_about_to_grow = is_settled && self.offset == high_watermark && high_watermark < end;
         let bounds = Bounds { start: settled_start.unwrap_or(-1), last_stable, high_watermark };
-        part.bounds = if misleading { bounds.without_end() } else { bounds };
+        part.bounds = match part.expecting {
+            Some(Expecting::End) => Bounds::UNKNOWN,
+            _ if is_settled => bounds,
+            _ => bounds.without_end(),
+        };
         // The offset may have come from a newer leader, and this error makes a consumer skip or repeat records.
         // In a mirrored topic it has come from the source, and its record is on the way.
         if self.offset > end && !cx.source.image().topic(id.topic).is_some_and(Topic::is_mirrored) {

@@ -36,6 +36,8 @@ const MOST_DOUBLINGS: u8 = 6;
 pub(crate) struct FetchNotes {
     /// Of the fetch that is being handled, if an I/O thread has read it.
     pub seat: Option<(Seat, ClientId)>,
+    /// When the data thread last answered one of its fetches.
+    pub answered: Option<Moment>,
     /// Since when every response has lacked some partition's end.
     pub(super) endless_since: Option<Moment>,
     /// See [`Answer::is_at_tail`](super::sessions::Answer::is_at_tail).

@@ -43,7 +43,7 @@ use self::rejoins::Rejoins;
 use self::session::{Circumstances, Poll, Session, cursor_bytes};
 use self::sessions::{Answer, Outcome, Sessions};
 use self::source::Source;
-use crate::connections::{Connections, Responder};
+use crate::connections::{Connections, Reason, Responder};
 use crate::data::Trickles;
 use crate::gateway::Job;
 use crate::handler::{Call, Handler};
@@ -99,6 +99,10 @@ impl Handler for FetchRequest {
         {
             return self.turn_away(api, Call { now, replicas, to });
         }
+        let has_a_gateway = habits.has_a_fetcher_for_each_broker && profile.was_shown_a_gateway();
+        if has_a_gateway && api.gateway.may_fetch_twice(now.at, connection, &self, replicas, connections) {
+            return connections.close(connection, Reason::GatewayChanged);
+        }
         if profile.may_fetch_from_a_gateway(&self, to.header.version)
             && is_for_a_gateway(&self, api, &to, replicas)
         {
@@ -109,8 +113,9 @@ impl Handler for FetchRequest {
         let me = replicas.own_registration().map(|me| me.id());
         let whereabouts = fetches.sessions.racks.locate(now.at, replicas.image(), me, &self.rack_id, habits);
         let quota = quota_of(now.at, connection, connections);
-        // Debts, rejoins and the choice of a follower take what only this thread knows.
+        // Debts, rejoins, a change of gateway and the choice of a follower take what only this thread knows.
         let must_stay = quota.is_some_and(|(debt, _)| !debt.is_zero())
+            || has_a_gateway
             || habits.rejoins_when_refused && fetches.rejoins.is_some()
             || matches!(whereabouts, Whereabouts::Rack(_));
         let Some(notes) = connections.notes(connection).map(|it| &mut it.fetches) else { return };
@@ -216,8 +221,9 @@ impl Fetches {
         }
     }
 
-    /// A gateway has answered the connection's fetch.
-    pub fn note_answer(&mut self, now: Moment, connection: ConnectionId) {
+    /// This thread has answered the connection's fetch, by itself or as a gateway.
+    pub fn note_answer(&mut self, now: Moment, connection: ConnectionId, connections: &mut Connections) {
+        connections.notes(connection).into_iter().for_each(|it| it.fetches.answered = Some(now));
         self.rejoins.iter_mut().for_each(|rejoins| rejoins.note_answer(now, connection));
     }
 
@@ -415,7 +421,7 @@ impl Fetches {
                 note_ends(now.at, &mut notes.endless_since, lacks_an_end);
                 notes.is_at_tail = is_at_tail;
             }
-            self.note_answer(now.at, connection);
+            self.note_answer(now.at, connection, connections);
             connections.fetched_bytes += frame.len() as u64;
             connections.reply(to, frame);
         }

@@ -1,6 +1,6 @@
 //! One consumer's cursors, and the fetch of theirs that is waiting.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem;
 use std::time::Duration;
 
@@ -78,6 +78,8 @@ pub(super) struct Session {
     unchecked: usize,
     /// Those that the waiting fetch has had to pass over. They count as marked, and go first next time.
     passed_over: Vec<usize>,
+    /// See [`Self::sentinels`]. They hold for the image of that index.
+    sentinels: Option<(u64, Vec<usize>)>,
     poll: Option<Poll>,
     trickle: Trickle,
     /// What the waiting fetch has gathered. It is kept here so that its memory is used again.
@@ -108,6 +110,17 @@ pub(super) struct Poll {
     awaits_ends_until: Moment,
     /// A view cannot answer it.
     needs_logs: bool,
+    checked: Checked,
+}
+
+/// An empty answer to an incremental fetch says that no partition has news, which a deposed leader must not.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Checked {
+    Nothing,
+    /// They have come to the read barrier.
+    Sentinels,
+    /// One has not passed, so all have.
+    All,
 }
 
 /// What is known of a fetch beside its request.
@@ -148,6 +161,7 @@ impl Poll {
             wants_only_records: habits.wants_only_records,
             awaits_ends_until: if are_ends_due { now + GRACE_FOR_AN_END } else { Moment::START },
             needs_logs: false,
+            checked: Checked::Nothing,
         }
     }
 
@@ -187,6 +201,7 @@ impl Session {
             marked,
             unchecked: 0,
             passed_over: Vec::new(),
+            sentinels: None,
             poll: None,
             trickle: Trickle::default(),
             parts,
@@ -244,6 +259,7 @@ impl Session {
             let topic_key = self.topic_key(&topic.topic, topic.topic_id);
             for asked in &topic.partitions {
                 let key = *self.keys.entry((topic_key.clone(), asked.partition)).or_insert_with(|| {
+                    self.sentinels = None;
                     self.bytes += cursor_bytes(topic.topic.len());
                     let place = (self.connection, self.cursors.vacant_key());
                     self.cursors.insert(Cursor::new(place, topic_key.clone(), asked.partition))
@@ -257,6 +273,7 @@ impl Session {
             let topic_key = self.topic_key(&topic.topic, topic.topic_id);
             for &index in &topic.partitions {
                 if let Some(key) = self.keys.remove(&(topic_key.clone(), index)) {
+                    self.sentinels = None;
                     self.bytes -= cursor_bytes(topic.topic.len());
                     self.cursors.remove(key).unwatch(watch);
                 }
@@ -361,6 +378,9 @@ impl Session {
         let lacks_an_end =
             alarm.is_none() && self.parts.iter().any(|part| part.expecting == Some(Expecting::End));
         poll.set_alarm(alarm.or(for_ends.filter(|_| lacks_an_end)), alarms);
+        if poll.alarm.is_none() && self.checks_idle_cursors(cx.source.image(), lacks_an_end) {
+            return self.try_to_answer(cx, may_hold, alarms, charge);
+        }
         let mut poll = self.poll.take_if(|poll| poll.alarm.is_none())?;
         for part in self.parts.iter_mut().filter(|part| !part.batches.is_empty()) {
             self.cursors[part.cursor].withhold_unless_allowed(
@@ -377,6 +397,42 @@ impl Session {
         let frame = self.respond(&poll, charge(poll.terms.budget.bytes), cx.source.logs());
         let is_at_tail = !poll.urgent && poll.loading_since.is_none();
         Some(Answer { to: poll.to, frame, lacks_an_end, is_at_tail })
+    }
+
+    /// For a fetch that is about to be answered. Returns whether it has marked cursors that must first come to the read barrier.
+    fn checks_idle_cursors(&mut self, image: &Image, lacks_an_end: bool) -> bool {
+        let is_empty = |it: &&mut Poll| {
+            it.incremental && !it.urgent && !it.terms.is_throttled && it.terms.budget.bytes == 0
+        };
+        let Some(poll) = self.poll.as_mut().filter(is_empty) else { return false };
+        let keys = match (poll.checked, lacks_an_end) {
+            (Checked::Nothing, false) => {
+                poll.checked = Checked::Sentinels;
+                self.sentinels(image).to_vec()
+            }
+            (Checked::Nothing | Checked::Sentinels, true) => {
+                poll.checked = Checked::All;
+                Vec::from_iter(self.cursors.iter().map(|(key, _)| key))
+            }
+            _ => return false,
+        };
+        keys.into_iter().for_each(|key| _ = self.mark(key));
+        true
+    }
+
+    /// A few cursors whose partitions have all the in-sync brokers that any has. A peer's answer for one names the others that have moved.
+    fn sentinels(&mut self, image: &Image) -> &[usize] {
+        self.sentinels.take_if(|it| it.0 != image.index);
+        let find = || {
+            let mut brokers = BTreeSet::new();
+            let adds_a_broker = |&(_, cursor): &(usize, &Cursor)| {
+                let (before, partition) = (brokers.len(), cursor.id.and_then(|id| image.partition(id)));
+                brokers.extend(partition.into_iter().flat_map(|it| it.in_sync()));
+                before < brokers.len()
+            };
+            (image.index, self.cursors.iter().filter(adds_a_broker).map(|(key, _)| key).collect())
+        };
+        &self.sentinels.get_or_insert_with(find).1
     }
 
     /// Takes the marked cursors in their order, so that the first with records is sure of room. If one waits for the
@@ -513,7 +569,8 @@ impl Session {
                 && (!is_filled_by_others || part.expecting.is_some());
             let spoke = part.is_answered()
                 || !part.batches.is_empty() && (part.has_records() || !poll.wants_only_records);
-            if only_throttles || is_put_off && poll.incremental && !spoke {
+            let is_in_doubt = poll.checked == Checked::All && part.expecting == Some(Expecting::End);
+            if only_throttles || is_put_off && poll.incremental && !spoke && !is_in_doubt {
                 return false;
             }
             if is_put_off {

@@ -99,6 +99,7 @@ impl Entry {
                 SequenceHint::SequenceReset { is_first } => Rewinding::SequenceReset { is_first },
                 SequenceHint::MayOvertake { is_wide } => Rewinding::MayOvertake { is_wide },
                 SequenceHint::Abandoned => Rewinding::Abandoned,
+                SequenceHint::LostCount => Rewinding::LostCount,
                 _ => Rewinding::None,
             },
         };
@@ -131,6 +132,7 @@ impl Entry {
                 Rewinding::SequenceReset { is_first } => SequenceHint::SequenceReset { is_first },
                 Rewinding::MayOvertake { is_wide } => SequenceHint::MayOvertake { is_wide },
                 Rewinding::Abandoned => SequenceHint::Abandoned,
+                Rewinding::LostCount => SequenceHint::LostCount,
                 Rewinding::None => SequenceHint::None,
             },
         })

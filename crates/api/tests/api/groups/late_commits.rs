@@ -246,3 +246,26 @@ fn a_late_heartbeat_undoes_no_later_one() {
         assert_eq!(described.groups[0].members.first().map(|it| &it.subscribed_topic_names), Some(&later));
     }
 }
+
+/// A client that is no member commits 30 over a new connection, and a proxy then passes on its 20 over the old one. Gives the offset.
+fn after_a_held_commit(software: &'static str, client_id: &'static str) -> i64 {
+    let mut cluster = cluster(1);
+    let [old, new] = [(); 2].map(|()| cluster.greet_as(0, software, (client_id, 0)));
+    for (client, offset) in [(old, 10), (new, 30), (old, 20)] {
+        cluster.send(client, 9, &as_outsider(offset));
+        cluster.wait(2000);
+    }
+    committed(&mut cluster, 0).unwrap()[0]
+}
+
+#[test]
+fn a_commit_that_a_proxy_has_held_undoes_none_that_its_client_has_made_over_a_newer_connection() {
+    assert_eq!(after_a_held_commit("apache-kafka-java", "adminclient-1"), 30);
+    assert_eq!(after_a_held_commit("librdkafka", "billing"), 30);
+}
+
+#[test]
+#[should_panic(expected = "the held commit counts")]
+fn nor_under_the_default_client_id_of_librdkafka() {
+    assert!(after_a_held_commit("librdkafka", "rdkafka") == 30, "the held commit counts");
+}

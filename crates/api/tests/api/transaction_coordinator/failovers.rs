@@ -123,6 +123,29 @@ fn java_is_given_the_shards_that_the_broker_has_just_lost() {
     assert_eq!(lists(&mut cluster, java), [Ok(0); 2]);
 }
 
+/// How many transactional ids Java is told of by the old leader and then by the new, just after a move.
+fn sum_after_a_move(was_new_leader_asked_before: bool) -> usize {
+    let (mut cluster, old) = java_and_a_group_and_an_id(cluster());
+    let new = cluster.greet_as(1, "apache-kafka-java", ("", 0));
+    cluster.wait(130_000);
+    was_new_leader_asked_before.then(|| lists(&mut cluster, new));
+    hand_both_over(&mut cluster, Some(1));
+    [old, new].map(|it| lists(&mut cluster, it)[1].unwrap()).iter().sum()
+}
+
+#[test]
+fn a_transaction_is_listed_once_if_no_call_can_have_missed_it_at_its_new_coordinator() {
+    assert_eq!(sum_after_a_move(false), 1);
+}
+
+#[test]
+#[should_panic(expected = "it is listed twice")]
+fn a_transaction_is_listed_once_by_a_call_that_follows_another_across_a_move() {
+    let sum = sum_after_a_move(true);
+    assert_ne!(sum, 0);
+    assert!(sum == 1, "it is listed twice");
+}
+
 #[test]
 fn they_stay_owed_for_as_long_as_it_is_told_to_ask_again() {
     for lacks_leader in [true, false] {
@@ -174,9 +197,7 @@ fn no_peer_is_asked_for_a_list_before_cluster_version_12() {
 }
 
 fn greeted_as(cluster: &mut Cluster, software: &'static str) -> Client {
-    let client = cluster.connect(0);
-    cluster.call(client, 3, &ApiVersionsRequest::default().with_client_software_name(software.into()));
-    client
+    cluster.greet_as(0, software, ("", 0))
 }
 
 #[test]
@@ -209,6 +230,39 @@ fn kafka_python_is_hung_up_on_once_if_it_was_not_told_of_a_broker() {
         let again = greeted_as(cluster, "kafka-python");
         assert_eq!(lists(cluster, again), [Ok(0); 2]);
     }
+}
+
+/// Whether a kafka-python that was not told of a broker is hung up on, after so many others of its name have started and listed.
+fn is_noticed_among(namesakes: usize) -> bool {
+    let cluster = &mut cluster();
+    let start = |cluster: &mut Cluster| {
+        let seed = greeted_as(cluster, "kafka-python");
+        cluster.call(seed, 9, &MetadataRequest::default());
+        cluster.hang_up(seed);
+    };
+    let is_hung_up_on = |cluster: &mut Cluster| {
+        let lister = greeted_as(cluster, "kafka-python");
+        cluster.send(lister, 4, &ListGroupsRequest::default());
+        cluster.closed.contains(&lister.id)
+    };
+    start(cluster);
+    cluster.commit([Record::BrokerRegistered(crate::cluster::registration(3).into())]);
+    for _ in 0..namesakes {
+        start(cluster);
+        assert!(!(is_hung_up_on(cluster) && is_hung_up_on(cluster)), "a client fails twice");
+    }
+    is_hung_up_on(cluster)
+}
+
+#[test]
+fn nor_does_a_namesake_that_was_told_hide_it() {
+    assert!((1..4).all(is_noticed_among));
+}
+
+#[test]
+#[should_panic(expected = "its list lacks a broker")]
+fn nor_do_many_namesakes() {
+    assert!(is_noticed_among(4), "its list lacks a broker");
 }
 
 #[test]

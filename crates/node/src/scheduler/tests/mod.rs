@@ -1,6 +1,7 @@
 //! The scheduler over sockets that are queues, with a clock that the test moves.
 
 mod hang_ups;
+mod outages;
 mod places;
 mod shedding;
 mod time;
@@ -54,6 +55,7 @@ struct Pipe {
     held_bytes: usize,
     unwritten_bytes: usize,
     unpaid: Duration,
+    keepalive: std::cell::Cell<Option<Keepalive>>,
 }
 
 impl Socket for Pipe {
@@ -85,6 +87,11 @@ impl Socket for Pipe {
 
     fn is_acknowledged(&self) -> bool {
         !self.is_deaf
+    }
+
+    fn keep_alive(&self, how: Keepalive) -> bool {
+        self.keepalive.set(Some(how));
+        true
     }
 
     fn unwritten_bytes(&self) -> usize {
