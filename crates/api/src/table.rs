@@ -65,7 +65,7 @@ static APIS: &[Entry] = &[
     entry::<DescribeAclsRequest>(1..=3),
     entry::<CreateAclsRequest>(1..=3),
     entry::<DeleteAclsRequest>(1..=3),
-    entry::<DescribeConfigsRequest>(1..=4).dense(),
+    entry::<DescribeConfigsRequest>(1..=4).dense(Density::High),
     entry::<AlterConfigsRequest>(0..=2).with_fields_up_to(LONGEST_TEXT),
     entry::<DescribeLogDirsRequest>(1..=4),
     entry::<SaslAuthenticateRequest>(0..=2).with_fields_up_to(LONGEST_TEXT),
@@ -73,7 +73,7 @@ static APIS: &[Entry] = &[
     entry::<DeleteGroupsRequest>(0..=2),
     entry::<ElectLeadersRequest>(0..=2),
     entry::<IncrementalAlterConfigsRequest>(0..=1).with_fields_up_to(LONGEST_TEXT),
-    entry::<AlterPartitionReassignmentsRequest>(0..=1).dense(),
+    entry::<AlterPartitionReassignmentsRequest>(0..=1).dense(Density::High),
     entry::<ListPartitionReassignmentsRequest>(0..=0),
     entry::<OffsetDeleteRequest>(0..=0),
     entry::<DescribeClientQuotasRequest>(0..=1),
@@ -94,8 +94,8 @@ static APIS: &[Entry] = &[
     entry::<DescribeTopicPartitionsRequest>(0..=0),
     signed::<ShareGroupHeartbeatRequest>(1..=1).of_share_groups(),
     entry::<ShareGroupDescribeRequest>(1..=1).of_share_groups(),
-    entry::<ShareFetchRequest>(1..=2).dense().of_share_groups(),
-    entry::<ShareAcknowledgeRequest>(1..=2).dense().of_share_groups(),
+    entry::<ShareFetchRequest>(1..=2).dense(Density::Highest).of_share_groups(),
+    entry::<ShareAcknowledgeRequest>(1..=2).dense(Density::Highest).of_share_groups(),
     entry::<DescribeShareGroupOffsetsRequest>(0..=1).of_share_groups(),
     entry::<AlterShareGroupOffsetsRequest>(0..=0).of_share_groups(),
     entry::<DeleteShareGroupOffsetsRequest>(0..=0).of_share_groups(),
@@ -118,8 +118,8 @@ impl Entry {
         Self { longest_field, ..self }
     }
 
-    const fn dense(self) -> Self {
-        Self { density: Density::High, ..self }
+    const fn dense(self, density: Density) -> Self {
+        Self { density, ..self }
     }
 
     const fn of_share_groups(self) -> Self {

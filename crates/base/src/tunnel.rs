@@ -15,9 +15,9 @@ pub enum TunnelMessage {
     ToGateway(FromTunnel),
     /// Of no tunnel: the receiver was shown as its gateway to the client at this address, whose id has this checksum.
     Shown(IpAddr, u32),
-    /// Such a client is sent to this broker, and may have another for its gateway that still serves.
-    Contested(IpAddr, u32, BrokerId),
-    /// Such a client has sent what only KafkaJS does.
+    /// The clients whose id has this checksum are sent to this broker, and may have another for their gateway that still serves.
+    Contested(u32, BrokerId),
+    /// The client at this address, whose id has this checksum, has sent what only KafkaJS does.
     OfKafkaJs(IpAddr, u32),
 }
 

@@ -22,12 +22,14 @@ const MAX_FIELDS: usize = 1 << 19;
 /// What a decoded field, and the part of a response that answers it, may take in memory.
 const MEMORY_PER_FIELD: usize = 128;
 
-/// The fewest bytes that a large honest request spends on a field.
+/// The fewest bytes that a large honest request spends on five fields.
 #[derive(Clone, Copy)]
 pub enum Density {
-    Usual = 3,
-    /// It has lists of single bytes, or of entries that are mostly empty.
-    High = 1,
+    Usual = 15,
+    /// It has lists of entries that are mostly empty.
+    High = 8,
+    /// It has lists of single bytes. Each of its other entries must take several, since this bounds them no further.
+    Highest = 5,
 }
 
 pub struct Decoded<T> {
@@ -43,7 +45,7 @@ pub fn decode<T: Decodable>(
     longest_field: usize,
     density: Density,
 ) -> Result<Decoded<T>, Malformed> {
-    let fields = MAX_FIELDS.min(FREE_FIELDS + body.len() / density as usize);
+    let fields = MAX_FIELDS.min(FREE_FIELDS + 5 * body.len() / density as usize);
     let mut buffer = Budgeted { body, fields, longest_field, met_long_field: false };
     match T::decode(&mut buffer, version) {
         Ok(message) => Ok(Decoded { message, memory: (fields - buffer.fields) * MEMORY_PER_FIELD }),

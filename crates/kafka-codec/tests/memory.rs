@@ -6,7 +6,10 @@ use std::cell::Cell;
 use bytes::{BufMut, Bytes, BytesMut};
 use shoal_kafka_codec::messages::fetch_request::{FetchPartition, FetchTopic};
 use shoal_kafka_codec::messages::sync_group_request::SyncGroupRequestAssignment;
-use shoal_kafka_codec::messages::{FetchRequest, MetadataRequest, SyncGroupRequest};
+use shoal_kafka_codec::messages::{
+    AlterPartitionReassignmentsRequest, DescribeConfigsRequest, FetchRequest, MetadataRequest,
+    ShareAcknowledgeRequest, SyncGroupRequest,
+};
 use shoal_kafka_codec::{Decodable, Density, Encodable, decode};
 
 struct Counting;
@@ -36,9 +39,9 @@ fn allocated_by<T>(work: impl FnOnce() -> T) -> usize {
     ALLOCATED.get() - before
 }
 
-/// A Metadata v9 request for topics that each take the bytes of `element`.
-fn topics(count: usize, element: &[u8]) -> Bytes {
-    let mut body = BytesMut::new();
+/// A request with one long list, whose entries each take the bytes of `element`.
+fn list(head: &[u8], count: usize, element: &[u8]) -> Bytes {
+    let mut body = BytesMut::from(head);
     let length = count + 1;
     [0, 7, 14].into_iter().for_each(|shift| body.put_u8((length >> shift) as u8 | 0x80));
     body.put_u8((length >> 21) as u8);
@@ -47,27 +50,47 @@ fn topics(count: usize, element: &[u8]) -> Bytes {
     body.freeze()
 }
 
-#[test]
-fn no_array_of_tiny_elements_takes_much_memory() {
-    let (empty_name, with_a_tag) = ([1, 0].as_slice(), [1, 1, 0, 0].as_slice());
-    for element in [empty_name, with_a_tag] {
-        for count in [1000, 100_000, 500_000, 4_000_000] {
-            let body = topics(count, element);
-            let bare = allocated_by(|| MetadataRequest::decode(&mut body.clone(), 9));
-            for density in [Density::Usual, Density::High] {
-                let budgeted =
-                    allocated_by(|| decode::<MetadataRequest>(body.clone(), 9, usize::MAX, density));
-                println!("a frame of {} bytes takes {bare} bare, and {budgeted} on a budget", body.len());
-                assert!(budgeted <= (body.len() * 64 + (512 << 10)).min(100 << 20));
-            }
+/// Of entries that are `fields` and then no tag, or an empty one. The shortest list must decode, so that these are the right bytes.
+fn assert_bounded<T: Decodable>(version: i16, density: Density, head: &[u8], fields: &[u8]) {
+    for tags in [[0].as_slice(), &[1, 0, 0]] {
+        for count in [100, 1000, 100_000, 500_000, 4_000_000] {
+            let body = list(head, count, &[fields, tags].concat());
+            let mut decodes = false;
+            let taken =
+                allocated_by(|| decodes = decode::<T>(body.clone(), version, usize::MAX, density).is_ok());
+            let what = format!("{} of {} bytes takes {taken}", std::any::type_name::<T>(), body.len());
+            assert!(taken <= (body.len() * 64 + (512 << 10)).min(100 << 20), "{what}");
+            assert!(decodes || count > 100, "{what}");
         }
     }
 }
 
 #[test]
+fn no_array_of_tiny_elements_takes_much_memory() {
+    assert_bounded::<MetadataRequest>(9, Density::Usual, &[], &[1]);
+    assert_bounded::<DescribeConfigsRequest>(4, Density::High, &[], &[2, 1, 0]);
+    assert_bounded::<AlterPartitionReassignmentsRequest>(0, Density::High, &[0; 4], &[1, 1]);
+    assert_bounded::<AlterPartitionReassignmentsRequest>(
+        0,
+        Density::High,
+        &[0, 0, 0, 0, 2, 1],
+        &[0, 0, 0, 0, 0],
+    );
+    // The partitions of one topic, which are the smallest entries that either request of a share group has.
+    let head = [&[1, 1, 0, 0, 0, 0, 2][..], &[0; 16]].concat();
+    assert_bounded::<ShareAcknowledgeRequest>(1, Density::Highest, &head, &[0, 0, 0, 0, 1]);
+}
+
+#[test]
+fn a_description_of_many_topics_with_short_names_fits_the_budget() {
+    let body = list(&[], 100_000, b"\x02\x04abc\0\0");
+    assert!(decode::<DescribeConfigsRequest>(body, 4, usize::MAX, Density::High).is_ok());
+}
+
+#[test]
 fn an_array_of_two_billion_takes_nothing() {
     let body = Bytes::from_static(&[0x7f, 0xff, 0xff, 0xff, 0, 0]);
-    for density in [Density::Usual, Density::High] {
+    for density in [Density::Usual, Density::High, Density::Highest] {
         assert!(
             allocated_by(|| decode::<MetadataRequest>(body.clone(), 1, usize::MAX, density).err().unwrap())
                 < 64 << 10

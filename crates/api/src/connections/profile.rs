@@ -202,7 +202,7 @@ impl ClientProfile {
         // One that names its rack may mean to read from a follower.
         let is_like_theirs = is_fetch_of_kafkajs(request, version) && request.rack_id.is_empty()
             || version == FETCH_OF_KAFKA_2_0;
-        request.session_epoch <= 0 && self.may_use_a_gateway(is_like_theirs, version <= FETCH_OF_KAFKAJS)
+        self.may_use_a_gateway(is_like_theirs, version <= FETCH_OF_KAFKAJS)
     }
 
     pub fn may_list_offsets_at_a_gateway(self, version: i16) -> bool {
@@ -327,6 +327,11 @@ impl ClientProfile {
     /// It sends a refused batch again as it was. Sarama, which may write the same bytes but asks for metadata otherwise, would reorder its records.
     pub fn bears_refusals_in_sequence(self) -> bool {
         self.was_shown_a_gateway
+    }
+
+    /// Of an idempotent write to a gateway, or through one. The clients of Kafka 2.0 have an older version.
+    pub fn never_takes_a_new_epoch(self, version: i16, is_in_tunnel: bool) -> bool {
+        version == PRODUCE_OF_KAFKAJS && (is_in_tunnel || self.was_shown_a_gateway)
     }
 
     /// Whether a Metadata request of this version may be the one before such a retry.

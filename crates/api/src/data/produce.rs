@@ -718,11 +718,16 @@ impl Api {
         if gap.is_producer_forgotten {
             self.produces.gaps.refuse(now.at, replicas.image(), id, batch, gap, client);
         }
+        // Its gateway will soon let it go on from there.
+        let may_have_lost_count = request.transactional_id.is_none()
+            && entry.guessed != SequenceHint::LostCount
+            && client.never_takes_a_new_epoch(to.header.version, to.connection.is_tunnel());
         entry.stage = Stage::Failed(match connections.gaps(to.connection) {
             // On OUT_OF_ORDER_SEQUENCE_NUMBER it queues the batch again, and its abort then awaits that batch's time-out.
             _ if is_gap_final => Failure::new(ErrorCode::UnknownProducerId, GAP_OF_ABORT),
             Some(gaps) if !has_stale_numbers => {
-                gaps.refuse(now.at, replicas.image(), id, batch, gap, client).into()
+                let rejection = gaps.refuse(now.at, replicas.image(), id, batch, gap, client);
+                if may_have_lost_count { Rejection::YOUNG_GAP } else { rejection }.into()
             }
             _ => Refusal::OutOfOrderSequence.into(),
         });

@@ -17,7 +17,7 @@ use shoal_partitions::{ConnectionId, ReplicaHandle};
 
 use super::admission::BETWEEN_NOTICES;
 use super::job::{Job, Kind, State};
-use super::tunnels::IDLE_TIMEOUT;
+use super::tunnels::{idle_timeout, is_transactional};
 use super::{FarEnd, Gateway, Post};
 use crate::connections::{Connections, Reason, Responder};
 use crate::{Api, topics};
@@ -73,6 +73,8 @@ struct Caller {
     is_gone: bool,
     /// Since when each of its fetches has lacked some leader.
     lacks_leaders_since: Option<Moment>,
+    /// When one of its requests last succeeded.
+    progressed: Moment,
 }
 
 struct Tunnel {
@@ -88,6 +90,7 @@ struct Tunnel {
     /// The bytes of batches in each request that has no answer.
     unanswered: BTreeMap<u64, usize>,
     awaits_presence: bool,
+    has_transactions: bool,
 }
 
 /// What a caller works with.
@@ -142,9 +145,18 @@ impl Caller {
         let end = FarEnd { broker: leader, tunnel: cx.books.next_tunnel, is_around };
         cx.books.next_tunnel += 1;
         cx.books.owners.insert(end.tunnel, cx.connection);
-        let (pass, next_number, unanswered, awaits_presence) = Default::default();
-        let tunnel =
-            Tunnel { end, path, pass, last_used: cx.now, patience, next_number, unanswered, awaits_presence };
+        let (pass, next_number, unanswered, awaits_presence, has_transactions) = Default::default();
+        let tunnel = Tunnel {
+            end,
+            path,
+            pass,
+            last_used: cx.now,
+            patience,
+            next_number,
+            unanswered,
+            awaits_presence,
+            has_transactions,
+        };
         let (at, patience_us) = (cx.now.micros(), patience.as_micros() as i64);
         tunnel.say(ToTunnel::Open { client: self.client.clone(), at, patience_us }, cx.post);
         self.tunnels.insert(leader, tunnel);
@@ -185,7 +197,7 @@ impl Caller {
             let is_unanswered = it.pass.is_none() && unused_for >= it.patience;
             let is_unsound = path != Some(it.path)
                 || overdue.contains(&it.end.tunnel)
-                || unused_for >= IDLE_TIMEOUT / 2
+                || unused_for >= idle_timeout(it.has_transactions) / 2
                 || is_unanswered;
             is_unsound.then_some((leader, path.filter(|_| is_unanswered), (it.end.is_around, it.patience)))
         }));
@@ -229,6 +241,7 @@ impl Caller {
                 let (number, bytes) =
                     (tunnel.next_number, places.iter().map(|&it| job.parts[it].bytes()).sum());
                 (tunnel.next_number, tunnel.last_used) = (number + 1, cx.now);
+                tunnel.has_transactions |= is_transactional(&request);
                 tunnel.unanswered.insert(number, bytes);
                 *cx.books.unanswered_bytes.entry(leader).or_default() += bytes;
                 places
@@ -243,6 +256,9 @@ impl Caller {
                     },
                     cx.post,
                 );
+                if matches!(job.kind, Kind::Fetch { is_hurried: true, .. }) {
+                    tunnel.say(ToTunnel::Hurry(number), cx.post);
+                }
             }
         }
     }
@@ -288,6 +304,11 @@ impl Caller {
         let mut job = self.jobs.pop_front_if(|job| {
             job.is_settled() && (is_review || !is_fetch(job) || job.has_records() || !is_misdirected(job))
         })?;
+        if job.errors().next().is_none() {
+            self.progressed = cx.now;
+        }
+        // It has only waited for its turn.
+        self.jobs.get_mut(MOST_ACTIVE_JOBS - 1).into_iter().for_each(|it| it.wait_on(self.progressed));
         if is_fetch(&job) {
             let since = self.lacks_leaders_since.take().unwrap_or(cx.now);
             if hides_errors && is_misdirected(&job) && cx.now < since + HIDES_MISSING_LEADERS_FOR {
@@ -428,6 +449,7 @@ impl Api {
                 is_behind_held,
                 is_gone,
                 lacks_leaders_since,
+                progressed: Moment::START,
             };
             vacancy.insert(caller);
         }

@@ -24,8 +24,8 @@ const RETURNS_WITHIN: Duration = Duration::from_mins(1);
 
 #[derive(Default)]
 pub(super) struct Changes {
-    /// The clients that a listed broker was passed over for.
-    contested: Recent<ClientName, Contest, MOST_SHOWN>,
+    /// By a checksum of their id, the clients that a listed broker was passed over for.
+    contested: Recent<u32, Contest, MOST_SHOWN>,
     /// By a checksum of their positions, the fetches that were hung up on, and until when each may come again.
     hung_up: Recent<(ClientName, u32), Moment, MOST_SHOWN>,
     /// Of each broker that has been well: its run if it is so now, and when that last changed.
@@ -62,7 +62,7 @@ impl Changes {
         changed.is_some_and(|at| since.map_or(now < at + METADATA_IS_KEPT_FOR, |since| since < at))
     }
 
-    pub fn note_contest(&mut self, now: Moment, client: ClientName, is_elsewhere: bool) {
+    pub fn note_contest(&mut self, now: Moment, client: u32, is_elsewhere: bool) {
         let earlier = self.contested.get(&client).and_then(|it| it.elsewhere_at);
         self.contested
             .insert(client, Contest { at: now, elsewhere_at: is_elsewhere.then_some(now).or(earlier) });
@@ -80,7 +80,7 @@ impl Gateway {
         connections: &mut Connections,
     ) -> bool {
         let Some(client) = connections.client_name(connection) else { return false };
-        let Some(contest) = self.changes.contested.get(&client) else { return false };
+        let Some(contest) = self.changes.contested.get(&client.1) else { return false };
         let poll = Duration::from_millis(request.max_wait_ms.max(0) as u64);
         let comes_from_elsewhere = match connections.notes(connection).and_then(|it| it.fetches.answered) {
             None => now < contest.at + METADATA_IS_KEPT_FOR,
@@ -99,7 +99,7 @@ impl Gateway {
         let is_back = self.changes.hung_up.get(&key).is_some_and(|&until| now < until);
         self.changes.hung_up.insert(key, if is_back { now } else { now + RETURNS_WITHIN + 2 * poll });
         if let Some(me) = replicas.own_registration().filter(|_| !is_back) {
-            self.tell_all(TunnelMessage::Contested(client.0, client.1, me.id()), replicas);
+            self.tell_all(TunnelMessage::Contested(client.1, me.id()), replicas);
         }
         !is_back
     }

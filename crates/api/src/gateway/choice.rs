@@ -1,6 +1,7 @@
 //! Which broker a client is shown as the leader of everything.
 //!
 //! A [change](super::changes) while the last one still serves costs its client a pause. So the choice depends on no leader and no topic.
+//! Nor does it on the client's address, which behind NAT or proxies is another at each broker.
 
 use std::cmp::Reverse;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
@@ -27,7 +28,7 @@ fn hash(of: impl std::hash::Hash) -> u64 {
 }
 
 impl Gateway {
-    /// Brokers that know the same give a client the same answer, and clients are spread by their names. `None` if this client is to
+    /// Brokers that know the same give a client the same answer, and clients are spread by their ids. `None` if this client is to
     /// be shown the true leaders.
     pub fn choose(
         &mut self,
@@ -49,14 +50,14 @@ impl Gateway {
                 && !image.unheard().contains(&id)
         };
         let mut ranked = Vec::from_iter(image.brokers().filter(|it| serves(it, to.listener)));
-        ranked.sort_by_cached_key(|it| Reverse((hash((host, client_id, it.id())), it.id())));
+        ranked.sort_by_cached_key(|it| Reverse((hash((client_id, it.id())), it.id())));
         let fitness = |it: &Broker| (is_in_reach(it.id()), is_well(it));
         let place = (0..ranked.len()).min_by_key(|&place| Reverse(fitness(ranked[place])))?;
         let gateway = ranked[place].id();
         let end = FarEnd { broker: gateway, tunnel: 0, is_around: false };
         self.post.push_back((end, TunnelMessage::Shown(host, client_id)));
         if place > 0 {
-            self.tell_all(TunnelMessage::Contested(host, client_id, gateway), replicas);
+            self.tell_all(TunnelMessage::Contested(client_id, gateway), replicas);
         }
 
         let notes = connections.notes(to.connection)?;

@@ -37,6 +37,8 @@ const ANSWER_TIMEOUT: Duration = Duration::from_secs(20);
 /// The same for a write, which is promised an answer within 5 s.
 const WRITE_ANSWER_TIMEOUT: Duration = Duration::from_millis(4500);
 const LONGEST_POLL: Duration = Duration::from_secs(30);
+/// A write that wants no answer is not repeated, so it keeps its place in a queue that moves.
+const LONGEST_UNAWAITED: Duration = Duration::from_hours(1);
 /// The correlation id, which is all that the header of a response has in these versions.
 const RESPONSE_HEADER_BYTES: usize = 4;
 
@@ -213,7 +215,7 @@ impl Job {
         Self {
             patient_until,
             due: now + WRITE_ANSWER_TIMEOUT,
-            expires: now + timeout.unwrap_or(LONGEST_POLL),
+            expires: now + timeout.unwrap_or(LONGEST_UNAWAITED),
             throttled_until,
             ..Self::new(now, to, kind, parts)
         }

@@ -149,8 +149,8 @@ impl Api {
             TunnelMessage::Shown(host, id) => {
                 self.gateway.shown.get_or_insert_default().insert((host, id), ())
             }
-            TunnelMessage::Contested(host, id, gateway) => {
-                self.gateway.changes.note_contest(now.at, (host, id), gateway != self.me)
+            TunnelMessage::Contested(id, gateway) => {
+                self.gateway.changes.note_contest(now.at, id, gateway != self.me)
             }
             TunnelMessage::OfKafkaJs(host, id) => {
                 self.gateway.marked.get_or_insert_default().insert((host, id), ())

@@ -22,8 +22,6 @@ use crate::client_presence::Point;
 use crate::connections::ANONYMOUS;
 use crate::{Api, Origin, Output, Request};
 
-/// The gateway has closed it by half of this, so its word was lost, or it has died.
-pub(super) const IDLE_TIMEOUT: Duration = Duration::from_mins(4);
 const BETWEEN_SWEEPS: Duration = Duration::from_secs(30);
 const MOST_TUNNELS: usize = 1 << 16;
 /// Of the requests in all tunnels that have no answer. Beyond this the gateways keep their writes.
@@ -64,8 +62,19 @@ struct Tunnel {
     running: VecDeque<(usize, bool)>,
     bytes: usize,
     hurried: Option<u64>,
+    has_transactions: bool,
     /// It begins nothing more, and closes once all that it has begun is answered.
     is_ending: bool,
+}
+
+/// The gateway has closed a tunnel by half of this, so its word was lost, or it has died. To a leader the next tunnel is a new connection,
+/// which fails the transaction after an abort. So one that has had transactions outlasts the longest.
+pub(super) fn idle_timeout(has_transactions: bool) -> Duration {
+    Duration::from_mins(if has_transactions { 32 } else { 4 })
+}
+
+pub(super) fn is_transactional(request: &TunnelRequest) -> bool {
+    matches!(request, TunnelRequest::Write(it) if it.transactional_id.is_some())
 }
 
 fn bytes_of(request: &TunnelRequest) -> usize {
@@ -140,6 +149,7 @@ impl Api {
         match said {
             ToTunnel::Ask { pass, number, request, at } if pass == tunnel.pass && number >= tunnel.begun => {
                 let bytes = bytes_of(&request);
+                tunnel.has_transactions |= is_transactional(&request);
                 tunnel.is_ending |= bytes > 0 && tunnels.bytes >= MOST_BYTES.get();
                 if !tunnel.is_ending && tunnel.waiting.insert(number, request).is_none() {
                     (tunnel.bytes, tunnels.bytes) = (tunnel.bytes + bytes, tunnels.bytes + bytes);
@@ -188,6 +198,7 @@ impl Api {
             running,
             bytes,
             hurried,
+            has_transactions: false,
             is_ending,
         };
         tunnels.all.insert(id, tunnel);
@@ -333,7 +344,9 @@ impl Api {
         let tunnels = &mut self.gateway.tunnels;
         if tunnels.sweep_at.take_if(|at| *at <= now.at).is_some() {
             // One that still waits for a message has lost it.
-            let timeout = |it: &Tunnel| if it.waiting.is_empty() { IDLE_TIMEOUT } else { BETWEEN_SWEEPS };
+            let timeout = |it: &Tunnel| {
+                if it.waiting.is_empty() { idle_timeout(it.has_transactions) } else { BETWEEN_SWEEPS }
+            };
             let idle = tunnels.all.iter().filter(|(_, it)| it.heard + timeout(it) <= now.at);
             let idle = Vec::from_iter(idle.map(|(&id, _)| id));
             tunnels.sweep_at = (idle.len() < tunnels.all.len()).then_some(now.at + BETWEEN_SWEEPS);

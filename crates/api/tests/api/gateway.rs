@@ -29,9 +29,20 @@ fn spread(mut cluster: Cluster) -> Cluster {
     cluster
 }
 
+fn metadata() -> MetadataRequest {
+    of(|it: &mut MetadataRequest| add(it.topics.insert(Vec::new())).name = Some(topic()))
+}
+
 fn leaders(cluster: &mut Cluster, client: Client, version: i16) -> Vec<i32> {
-    let request = of(|it: &mut MetadataRequest| add(it.topics.insert(Vec::new())).name = Some(topic()));
-    cluster.call(client, version, &request).topics[0].partitions.iter().map(|it| it.leader_id.0).collect()
+    cluster.call(client, version, &metadata()).topics[0].partitions.iter().map(|it| it.leader_id.0).collect()
+}
+
+/// A connection whose first request had the client id of this number. Each broker sees it at another address.
+fn connect_as(cluster: &mut Cluster, broker: usize, number: u8) -> Client {
+    let client = cluster.connect_from(broker, origin(broker as _, false));
+    cluster.send_as(client, (format!("c{number}").leak(), 1), 0, &ListGroupsRequest::default());
+    cluster.frame(client).unwrap();
+    client
 }
 
 /// As KafkaJS would, to each of these partitions.
@@ -56,9 +67,9 @@ fn every_broker_shows_kafkajs_the_same_one_leader_and_other_clients_the_true_one
     assert_eq!(leaders(&mut cluster, client, 6), [0, 1], "brokers of an earlier release pass nothing on");
 
     let mut cluster = cluster.upgraded();
-    let mut shown_to = |host| {
+    let mut shown_to = |number| {
         let shown = [0, 1, 2].map(|broker| {
-            let client = cluster.connect_from(broker, origin(host, false));
+            let client = connect_as(&mut cluster, broker, number);
             leaders(&mut cluster, client, 6)
         });
         assert!(shown.iter().flatten().all(|&it| it == shown[0][0]), "{shown:?}");
@@ -75,7 +86,7 @@ fn every_broker_shows_kafkajs_the_same_one_leader_and_other_clients_the_true_one
 #[test]
 fn a_clients_gateway_stays_wherever_the_leaders_move() {
     let mut cluster = spread(Cluster::new(2).upgraded());
-    let clients = Vec::from_iter((0..32).map(|host| cluster.connect_from(0, origin(host, false))));
+    let clients = Vec::from_iter((0..32).map(|number| connect_as(&mut cluster, 0, number)));
     let shown = |cluster: &mut Cluster| Vec::from_iter(clients.iter().map(|&it| leaders(cluster, it, 6)));
     let before = shown(&mut cluster);
     for (index, leader) in [(0, 2), (1, 2), (1, 0)] {
@@ -397,13 +408,13 @@ fn so_it_is_at_every_broker_but_not_java_which_greets_each() {
     assert!(!is_probed_as_kafkajs(&mut cluster, java));
 }
 
-/// A connection to broker 0 of a client whose gateway is broker 2, with its origin.
-fn client_of_broker_2(cluster: &mut Cluster) -> (Client, Origin) {
-    let of_host = |host| {
-        let client = cluster.connect_from(0, origin(host, false));
-        (leaders(cluster, client, 6)[0] == 2).then(|| (client, origin(host, false)))
+/// A connection to broker 0 of a client whose gateway is broker 2, with its number.
+fn client_of_broker_2(cluster: &mut Cluster) -> (Client, u8) {
+    let of_number = |number| {
+        let client = connect_as(cluster, 0, number);
+        (leaders(cluster, client, 6)[0] == 2).then_some((client, number))
     };
-    (0..32).find_map(of_host).unwrap()
+    (0..32).find_map(of_number).unwrap()
 }
 
 /// Puts broker 2 in a state. Gives the client's gateway then, and whether that answer was held back for over a second.
@@ -413,11 +424,7 @@ fn gateway_after(cluster: &mut Cluster, client: Client, state: Option<BrokerStat
     let changed = |broker_state| Record::HealthChanged(id, Box::new(BrokerHealth { broker_state, ..health }));
     cluster.commit(state.map(changed));
     cluster.wait(100);
-    cluster.send(
-        client,
-        6,
-        &of(|it: &mut MetadataRequest| add(it.topics.insert(Vec::new())).name = Some(topic())),
-    );
+    cluster.send(client, 6, &metadata());
     cluster.wait(1100);
     let early = cluster.receive::<MetadataRequest>(client, 6);
     cluster.wait(500);
@@ -429,12 +436,12 @@ fn gateway_after(cluster: &mut Cluster, client: Client, state: Option<BrokerStat
 #[test]
 fn the_answer_that_takes_a_client_from_a_gateway_that_serves_waits_for_its_calls_to_connect() {
     let mut cluster = Cluster::new(1).upgraded();
-    let (client, from) = client_of_broker_2(&mut cluster);
+    let (client, number) = client_of_broker_2(&mut cluster);
     let (stand_in, is_held) = gateway_after(&mut cluster, client, Some(BrokerState::Fenced));
     assert!(stand_in != 2 && !is_held, "a failover waits");
     assert_eq!(gateway_after(&mut cluster, client, Some(BrokerState::Serving)), (2, true));
     assert_eq!(gateway_after(&mut cluster, client, None), (2, false));
-    let [other, first] = [(); 2].map(|()| cluster.connect_from(1, from.clone()));
+    let [other, first] = [(); 2].map(|()| connect_as(&mut cluster, 1, number));
     cluster.call(first, 2, &ApiVersionsRequest::default());
     assert_eq!([other, first].map(|it| gateway_after(&mut cluster, it, None)), [(2, true), (2, false)]);
 }
@@ -443,25 +450,25 @@ fn the_answer_that_takes_a_client_from_a_gateway_that_serves_waits_for_its_calls
 fn a_consumer_is_hung_up_on_once_at_its_new_gateway_if_the_old_one_still_serves() {
     let mut cluster = Cluster::new(1).upgraded();
     cluster.write(0, &small());
-    let (seed, from) = client_of_broker_2(&mut cluster);
+    let (seed, number) = client_of_broker_2(&mut cluster);
     let is_served = |cluster: &mut Cluster, client: Client| {
         cluster.send(client, 11, &fetch(&[(0, 0)]));
-        cluster.wait(100);
+        cluster.wait(400);
         let is_served = cluster.frame(client).is_some();
         assert_ne!(is_served, cluster.closed.contains(&client.id));
         is_served
     };
-    let old = cluster.connect_from(2, from.clone());
+    let old = connect_as(&mut cluster, 2, number);
     assert!(is_served(&mut cluster, old));
 
     let (stand_in, _) = gateway_after(&mut cluster, seed, Some(BrokerState::Full));
-    let [first, second] = [(); 2].map(|()| cluster.connect_from(stand_in, from.clone()));
+    let [first, second] = [(); 2].map(|()| connect_as(&mut cluster, stand_in, number));
     assert_eq!([first, second].map(|it| is_served(&mut cluster, it)), [false, true]);
     gateway_after(&mut cluster, seed, None);
     assert!(is_served(&mut cluster, second), "a slow consumer that stays is hung up on");
 
     assert_eq!(gateway_after(&mut cluster, seed, Some(BrokerState::Serving)).0, 2);
-    let anew = cluster.connect_from(2, from);
+    let anew = connect_as(&mut cluster, 2, number);
     assert_eq!([old, anew].map(|it| is_served(&mut cluster, it)), [false, true]);
 }
 
@@ -522,11 +529,40 @@ fn a_producer_that_has_lost_count_goes_on_after_half_a_minute_but_repeats_no_rec
         for number in 0..4 {
             assert_eq!(send_one(&mut cluster, client, (1, number), key, &[number as u8]), 0);
         }
-        assert!((0..12).all(|_| send_one(&mut cluster, client, (1, first), key, b"new") != 0));
+        assert!((0..12).all(|_| send_one(&mut cluster, client, (1, first), key, b"new") == TIMED_OUT));
         cluster.wait(3000);
         assert_ne!(send_one(&mut cluster, client, (1, first), key, &[0]), 0);
         assert_eq!(send_one(&mut cluster, client, (1, first), key, b"new"), 0);
         assert_eq!(send_one(&mut cluster, client, (1, first + 1), key, b"next"), 0);
         assert_eq!(end(&cluster, 1, 1), 6);
+    }
+}
+
+#[test]
+fn a_client_that_may_use_a_gateway_has_no_session_which_a_move_would_strand() {
+    let mut cluster = Cluster::new(1);
+    cluster.write(0, &small());
+    let (client, opening) = (cluster.connect(0), fetch(&[(0, 0)]).with_session_epoch(0));
+    let session = cluster.call(client, 8, &opening).session_id;
+    assert_ne!(session, 0);
+    let mut cluster = cluster.upgraded();
+    let next = fetch(&[(0, 0)]).with_session_id(session).with_session_epoch(1);
+    assert_eq!(cluster.call(client, 8, &next).error_code, ErrorCode::FetchSessionIdNotFound.code());
+    assert_eq!(cluster.call(client, 8, &opening).session_id, 0);
+}
+
+#[test]
+fn a_burst_of_writes_waits_at_its_gateway_for_as_long_as_its_queue_moves() {
+    for acks in [0, -1] {
+        let mut cluster = spread(Cluster::new(2).upgraded());
+        let (client, request) = (cluster.connect(0), write(&[1], &small()).with_timeout_ms(30_000));
+        cluster.call(client, 7, &request);
+        cluster.silent = true;
+        (0..2000).for_each(|_| cluster.send(client, 7, &request.clone().with_acks(acks)));
+        for _ in 0..500 {
+            cluster.wait(50);
+            cluster.deliver_once();
+        }
+        assert_eq!(end(&cluster, 1, 1), 2001);
     }
 }

@@ -97,7 +97,8 @@ fn a_repeated_batch_gets_its_first_offset_and_a_gap_is_refused() {
 fn a_gap_can_be_retried_until_it_has_lasted() {
     let mut cluster = Cluster::new(1);
     let client = cluster.connect(0);
-    let sequence = Sequence { producer: 1, epoch: 0, first: 1, last: 1 };
+    assert_eq!(write_numbered(&mut cluster, client, 0), (0, 0));
+    let sequence = Sequence { producer: 1, epoch: 0, first: 2, last: 2 };
     let request = produce(&[(0, &batch(&[1], 5, Codec::None, Some(sequence)))]);
     let write_after = |milliseconds| {
         cluster.wait(milliseconds);
@@ -158,7 +159,7 @@ fn java_is_told_of_a_gap_at_once_after_a_batch_was_refused_for_good() {
         let codes =
             [(0, 0, 5), (0, 2, 5), (0, 1, 2 << 20), (1, 1, 5), (2, 0, 5)].map(|(epoch, first, bytes)| {
                 let batch = batch(
-                    &[1],
+                    &[1 + i64::from(epoch)],
                     bytes,
                     Codec::None,
                     Some(Sequence { producer: 1, epoch, first, last: first }),

@@ -86,7 +86,7 @@ pub(crate) struct Fetches {
 }
 
 impl Handler for FetchRequest {
-    fn handle(self: Box<Self>, api: &mut Api, Call { now, replicas, to }: Call<'_>) {
+    fn handle(mut self: Box<Self>, api: &mut Api, Call { now, replicas, to }: Call<'_>) {
         let (fetches, connections, connection) = (&mut api.fetches, &mut api.connections, to.connection);
         fetches.sessions.large_responses.forget(connection);
         let profile = connections.profile(connection);
@@ -100,14 +100,25 @@ impl Handler for FetchRequest {
             return self.turn_away(api, Call { now, replicas, to });
         }
         let has_a_gateway = habits.has_a_fetcher_for_each_broker && profile.was_shown_a_gateway();
-        if has_a_gateway && api.gateway.may_fetch_twice(now.at, connection, &self, replicas, connections) {
+        if habits.has_a_fetcher_for_each_broker
+            && !connection.is_tunnel()
+            && api.gateway.may_fetch_twice(now.at, connection, &self, replicas, connections)
+        {
             return connections.close(connection, Reason::GatewayChanged);
         }
         if profile.may_fetch_from_a_gateway(&self, to.header.version)
-            && is_for_a_gateway(&self, api, &to, replicas)
+            && replicas.image().version >= crate::gateway::SINCE
         {
-            let job = Job::of_fetch(now.at, to, *self, replicas.image());
-            return api.pass_on(now, job, replicas);
+            // A session could not follow a leader that moves away. Any that its client has is from before it was shown a gateway.
+            if std::mem::replace(&mut self.session_epoch, CLOSING_EPOCH) > 0 {
+                let error = ErrorCode::FetchSessionIdNotFound.code();
+                fetches.end_session(connection);
+                return connections.respond(to, &FetchResponse::default().with_error_code(error));
+            }
+            if is_for_a_gateway(&self, api, &to, replicas) {
+                let job = Job::of_fetch(now.at, to, *self, replicas.image());
+                return api.pass_on(now, job, replicas);
+            }
         }
         let (fetches, connections) = (&mut api.fetches, &mut api.connections);
         let me = replicas.own_registration().map(|me| me.id());
@@ -216,7 +227,7 @@ impl Fetches {
     /// The connection's fetch is to wait for no more records.
     pub fn hurry(&mut self, now: Moment, connection: ConnectionId) {
         if let Some((session, _)) = self.sessions.get_mut(connection) {
-            session.answer_by(now);
+            session.hurry(now);
             self.sessions.wake_fetch(connection);
         }
     }

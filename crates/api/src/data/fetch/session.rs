@@ -111,6 +111,8 @@ pub(super) struct Poll {
     /// A view cannot answer it.
     needs_logs: bool,
     checked: Checked,
+    /// Its gateway has records from another leader, which wait for it.
+    is_hurried: bool,
 }
 
 /// An empty answer to an incremental fetch says that no partition has news, which a deposed leader must not.
@@ -162,6 +164,7 @@ impl Poll {
             awaits_ends_until: if are_ends_due { now + GRACE_FOR_AN_END } else { Moment::START },
             needs_logs: false,
             checked: Checked::Nothing,
+            is_hurried: false,
         }
     }
 
@@ -366,6 +369,7 @@ impl Session {
             let graces = self.parts.iter().filter_map(|part| part.expecting).map(|it| match it {
                 Expecting::End => GRACE_FOR_AN_END,
                 Expecting::Confirmation => GRACE,
+                Expecting::ColdRead if poll.is_hurried => Duration::ZERO,
                 Expecting::ColdRead => GRACE_FOR_A_DISK,
             });
             let for_a_commit = self.parts.iter().any(|it| it.is_about_to_grow).then_some(GRACE_FOR_A_COMMIT);
@@ -502,6 +506,12 @@ impl Session {
             mark!("api: a long poll is cut short after leaders have moved");
             poll.due = limit;
         }
+    }
+
+    /// The waiting fetch is to wait for no more records, and for the disk only as if it had some.
+    pub fn hurry(&mut self, now: Moment) {
+        self.answer_by(now);
+        self.poll.iter_mut().for_each(|poll| poll.is_hurried = true);
     }
 
     /// A partition that the waiting fetch asks for, if there is such a fetch and it names its topics by id.

@@ -391,3 +391,13 @@ fn a_watched_producer_goes_on_when_its_gateway_first_passes_something_on() {
     assert_eq!(cluster.call(client, 6, &elsewhere).responses[0].partition_responses[0].error_code, 0);
     assert_eq!(cluster.write_as_kafkajs(2, client, 2), Some(Ok(3)));
 }
+
+#[test]
+fn a_watched_producer_goes_on_at_its_gateway_after_a_long_pause() {
+    let (mut cluster, _) = after_an_abort();
+    let client = cluster.connect(0);
+    cluster.call(client, 6, &shoal_kafka_codec::messages::MetadataRequest::default().with_topics(None));
+    assert_eq!(cluster.write_as_kafkajs(2, client, 1), Some(Ok(2)));
+    cluster.wait(300_000);
+    assert_eq!(cluster.write_as_kafkajs(2, client, 2), Some(Ok(3)));
+}
