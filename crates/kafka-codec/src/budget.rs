@@ -22,14 +22,14 @@ const MAX_FIELDS: usize = 1 << 19;
 /// What a decoded field, and the part of a response that answers it, may take in memory.
 const MEMORY_PER_FIELD: usize = 128;
 
-/// The fewest bytes that a large honest request spends on five fields.
+/// The fewest bytes that a large honest request spends on ten fields.
 #[derive(Clone, Copy)]
 pub enum Density {
-    Usual = 15,
+    Usual = 30,
     /// It has lists of entries that are mostly empty.
-    High = 8,
+    High = 17,
     /// It has lists of single bytes. Each of its other entries must take several, since this bounds them no further.
-    Highest = 5,
+    Highest = 10,
 }
 
 pub struct Decoded<T> {
@@ -45,7 +45,7 @@ pub fn decode<T: Decodable>(
     longest_field: usize,
     density: Density,
 ) -> Result<Decoded<T>, Malformed> {
-    let fields = MAX_FIELDS.min(FREE_FIELDS + 5 * body.len() / density as usize);
+    let fields = MAX_FIELDS.min(FREE_FIELDS + 10 * body.len() / density as usize);
     let mut buffer = Budgeted { body, fields, longest_field, met_long_field: false };
     match T::decode(&mut buffer, version) {
         Ok(message) => Ok(Decoded { message, memory: (fields - buffer.fields) * MEMORY_PER_FIELD }),

@@ -29,6 +29,15 @@ fn spread(mut cluster: Cluster) -> Cluster {
     cluster
 }
 
+/// Only brokers that share a partition hear each other here.
+fn linked(mut cluster: Cluster) -> Cluster {
+    let (id, uuid) = (cluster.image.next_topic_id(), uuid::Uuid::from_u128(6));
+    let partitions = [[2, 0, 1], [1, 2, 0]].map(|it| shoal_metadata::Partition::new(it.map(shoal_base::BrokerId)));
+    cluster.commit([Record::TopicCreated { id, uuid, name: "other".into() }, Record::PartitionsAdded(id, partitions.into())]);
+    cluster.wait(200);
+    cluster
+}
+
 fn metadata() -> MetadataRequest {
     of(|it: &mut MetadataRequest| add(it.topics.insert(Vec::new())).name = Some(topic()))
 }
@@ -124,7 +133,7 @@ fn a_write_with_the_bytes_of_an_old_kafka_python_is_not_passed_on() {
 
 #[test]
 fn a_client_that_is_taken_for_kafkajs_is_served_in_its_own_versions() {
-    let mut cluster = spread(Cluster::new(2).upgraded());
+    let mut cluster = linked(spread(Cluster::new(2).upgraded()));
     let client = cluster.connect(0);
     let gateway = leaders(&mut cluster, client, 6)[0];
     let (client, index) = (cluster.connect(gateway as usize), i32::from(gateway == 0));
@@ -448,7 +457,7 @@ fn the_answer_that_takes_a_client_from_a_gateway_that_serves_waits_for_its_calls
 
 #[test]
 fn a_consumer_is_hung_up_on_once_at_its_new_gateway_if_the_old_one_still_serves() {
-    let mut cluster = Cluster::new(1).upgraded();
+    let mut cluster = linked(Cluster::new(1).upgraded());
     cluster.write(0, &small());
     let (seed, number) = client_of_broker_2(&mut cluster);
     let is_served = |cluster: &mut Cluster, client: Client| {
@@ -563,6 +572,6 @@ fn a_burst_of_writes_waits_at_its_gateway_for_as_long_as_its_queue_moves() {
             cluster.wait(50);
             cluster.deliver_once();
         }
-        assert_eq!(end(&cluster, 1, 1), 2001);
+        assert_eq!(end(&cluster, 1, 1), 2001, "acks={acks}");
     }
 }
