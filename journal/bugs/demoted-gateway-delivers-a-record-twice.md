@@ -1,6 +1,6 @@
 # demoted-gateway-delivers-a-record-twice
 
-**Status:** open, not reproduced. **Kind:** B.
+**Status:** open, no time. **Kind:** B.
 
 **Feature:** consuming. **Title:** A consumer of KafkaJS whose gateway is demoted can get a record twice.
 
@@ -8,6 +8,10 @@
 
 **Met:** in one fault.
 
+**Test:** `demoted-gateway-delivers-a-record-twice`.
+
 **Found by:** reading, while [two-gateways-deliver-a-record-twice](two-gateways-deliver-a-record-twice.md) was fixed.
 
 Such a broker stays listed, so KafkaJS does not end its fetch there before it asks the next gateway. To keep it as the gateway would leave its clients behind a slow or unreachable broker.
+
+An independent check of the work on 0.6.0 showed it. With one link between two brokers cut, twelve consumers got 16 of 480 records twice.
