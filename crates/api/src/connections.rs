@@ -290,8 +290,8 @@ impl Connections {
         self.open.get_mut(&id).into_iter().for_each(|it| it.profile.note_shown_a_gateway());
     }
 
-    pub fn note_mark_of_kafkajs(&mut self, id: ConnectionId) {
-        self.open.get_mut(&id).into_iter().for_each(|it| it.profile.note_mark_of_kafkajs());
+    pub fn note_name_of_kafkajs(&mut self, id: ConnectionId) {
+        self.open.get_mut(&id).into_iter().for_each(|it| it.profile.note_name_of_kafkajs());
     }
 
     /// What a leader must know to treat a tunnel as this connection.

@@ -213,4 +213,6 @@ pub enum Ruling {
     /// A permit for offsets, whose group's partition the producer has added to this transaction exactly once. Since cluster
     /// version 13.
     PermitOfOneAddition { number: u64, earlier: Vec<Marker> },
+    /// The same if the transaction began at another coordinator, so that nobody knows how often. Since cluster version 13.
+    PermitOfUncountedAdditions { number: u64, earlier: Vec<Marker> },
 }

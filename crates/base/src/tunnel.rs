@@ -17,7 +17,7 @@ pub enum TunnelMessage {
     Shown(IpAddr, u32),
     /// The clients whose id has this checksum are sent to this broker, and may have another for their gateway that still serves.
     Contested(u32, BrokerId),
-    /// The client at this address, whose id has this checksum, has sent what only KafkaJS does.
+    /// The client at this address, whose id has this checksum, has begun as only KafkaJS does.
     OfKafkaJs(IpAddr, u32),
 }
 

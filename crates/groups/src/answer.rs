@@ -108,6 +108,10 @@ pub enum Refusal {
     Displaced,
     #[error("The request may be a late one, since its producer has gone on over a newer connection.")]
     LeftConnection,
+    #[error(
+        "The offsets before these may be late ones of an aborted transaction. Abort this one, and do it again."
+    )]
+    MayFollowLateOffsets,
     #[error("The group's id is empty or too long.")]
     InvalidGroupId,
     #[error("The group does not exist.")]

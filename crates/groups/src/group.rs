@@ -242,10 +242,16 @@ impl Group {
                 Ok(Answer::Done)
             }
             Question::CommitInTransaction(caller, positions, transaction) => {
-                let Transaction { producer, number, replaces_earlier, .. } = transaction;
+                let Transaction { producer, number, earlier_sets, .. } = transaction;
                 self.check_transactional_committer(cx, &caller, &positions.keys().copied().collect())?;
-                if replaces_earlier {
-                    self.pending.drop_transaction(cx, (producer.id, number));
+                match earlier_sets {
+                    crate::EarlierSets::Late => self.pending.drop_transaction(cx, (producer.id, number)),
+                    crate::EarlierSets::InDoubt
+                        if self.pending.has_others((producer.id, number), &positions) =>
+                    {
+                        return Err(Refusal::MayFollowLateOffsets);
+                    }
+                    _ => {}
                 }
                 self.pending.add(cx, producer, number, positions).map(|()| Answer::Done)
             }

@@ -41,7 +41,7 @@ pub use context::TransactionNotice;
 pub use coordinator::Coordinator;
 pub use limits::{LONGEST_ID, LONGEST_NOTE};
 pub use question::{
-    Asked, Beat, Caller, Client, Join, Partitions, Position, Question, Step, Sync, Transaction,
+    Asked, Beat, Caller, Client, EarlierSets, Join, Partitions, Position, Question, Step, Sync, Transaction,
 };
 pub use share::ShareQuestion;
 pub use shoal_coordinator::{PARTITIONS, Ticket};

@@ -78,6 +78,11 @@ impl Pending {
         self.entries.values().flat_map(BTreeMap::keys).copied().collect()
     }
 
+    /// Whether the transaction has offsets that these would not replace.
+    pub fn has_others(&self, transaction: TransactionKey, positions: &Committed) -> bool {
+        self.entries.get(&transaction).is_some_and(|it| it.keys().any(|id| !positions.contains_key(id)))
+    }
+
     pub fn add(
         &mut self,
         cx: &mut Context,

@@ -69,8 +69,10 @@ impl ProducerConnections {
             return Err(Refusal::Loading);
         }
         let first_with_offsets = known.first_with_offsets.or(Some(transaction.number));
-        transaction.replaces_earlier &= first_with_offsets == Some(transaction.number)
-            && (known.aborted > Tick::default() || sender.opened < known.unheard);
+        let may_follow_abort = known.aborted > Tick::default() || sender.opened < known.unheard;
+        if !may_follow_abort || first_with_offsets != Some(transaction.number) {
+            transaction.earlier_sets = crate::EarlierSets::Own;
+        }
         self.keep(producer, Known { newest: sender.opened, first_with_offsets, ..known });
         Ok(())
     }

@@ -89,8 +89,17 @@ pub struct Transaction {
     pub number: u64,
     /// Whether the producer's other transactions have other epochs (KIP-890).
     pub has_own_epoch: bool,
-    /// Its client has only one set of offsets for the transaction. Any that came before these were late ones of an aborted one.
-    pub replaces_earlier: bool,
+    pub earlier_sets: EarlierSets,
+}
+
+/// Whose the offsets are that a transaction has got before these.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum EarlierSets {
+    Own,
+    /// Its client has only one set for it, so they were late ones of an aborted transaction.
+    Late,
+    /// Nobody knows how many sets it has.
+    InDoubt,
 }
 
 /// Who a client says it is. The default is an outsider, such as a tool.

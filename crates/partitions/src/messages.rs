@@ -156,6 +156,8 @@ pub struct ExplicitFlow {
     /// The client may abort with a write in doubt and keep its epoch, so some of its retries must wait.
     pub may_reuse_sequences: bool,
     pub after_abort: AfterAbort,
+    /// The client bears the failure of a transaction that another leader was watching. KafkaJS would lose it at each move.
+    pub is_watched_anew: bool,
     /// The client may send only some of its retries at a time.
     pub retries_in_rounds: bool,
     /// Present if the batch must not overtake one that its client was told to send again.

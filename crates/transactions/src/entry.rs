@@ -156,8 +156,9 @@ impl Entry {
         }
     }
 
-    pub fn was_added_once(&self, of_groups: PartitionId) -> bool {
-        self.additions.0 == self.state.number() + 1 && self.additions.1.get(&of_groups) == Some(&1)
+    /// `None` if the transaction began at another coordinator.
+    pub fn was_added_once(&self, of_groups: PartitionId) -> Option<bool> {
+        (self.additions.0 == self.state.number() + 1).then(|| self.additions.1.get(&of_groups) == Some(&1))
     }
 
     pub fn waiting(&self) -> impl Iterator<Item = Ticket> {

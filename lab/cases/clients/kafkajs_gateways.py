@@ -169,7 +169,7 @@ def two_gateways_deliver_a_record_twice(cluster):
 
 
 @case
-def demoted_gateway_delivers_a_record_twice(cluster):
+def gateway_that_comes_and_goes_delivers_a_record_twice(cluster):
     """P16, P59. The link between the consumers' seed and their gateway is cut three times. In the control it stays."""
     cluster.segment(3), cluster.grow(3)
     lay_out(cluster, "t", [2, 1], [2, 1]), lay_out(cluster, "u", [2, 1]), lay_out(cluster, "sample", *SPREAD)

@@ -54,6 +54,8 @@ pub(crate) struct ClientProfile {
     was_shown_a_gateway: bool,
     /// It has sent what only KafkaJS is known to.
     has_mark_of_kafkajs: bool,
+    /// It has begun as only KafkaJS does, or another connection of its name has, at any broker.
+    has_name_of_kafkajs: bool,
     /// KIP-1102, which librdkafka has since 2.10.
     can_rebootstrap: bool,
     is_java: bool,
@@ -101,9 +103,10 @@ impl ClientProfile {
         self.has_named_software |= key == ApiKey::ApiVersions && version >= 3;
         self.has_greeted_otherwise |= key == ApiKey::ApiVersions && version != API_VERSIONS_OF_KAFKAJS;
         self.has_mark_of_kafkajs |= key == ApiKey::OffsetCommit && version == OFFSET_COMMIT_OF_KAFKAJS
-            || is_first && *request.client_id == *KAFKAJS
-            // So does Java 2.0, but only over a connection that it drops as soon as it has the answer.
-            || self.has_begun_as_kafkajs && (key, version) == (ApiKey::Metadata, METADATA_OF_KAFKAJS);
+            || is_first && *request.client_id == *KAFKAJS;
+        // So does Java 2.0, but only over a connection that it drops as soon as it has the answer.
+        self.has_name_of_kafkajs |=
+            self.has_begun_as_kafkajs && (key, version) == (ApiKey::Metadata, METADATA_OF_KAFKAJS);
         self.can_rebootstrap |= key == ApiKey::Metadata && version >= 13;
         if is_first {
             self.first_correlation = request.header.correlation;
@@ -154,17 +157,21 @@ impl ClientProfile {
         self.may_be_kafkajs() && !self.was_shown_a_gateway
     }
 
-    pub fn note_mark_of_kafkajs(&mut self) {
-        self.has_mark_of_kafkajs = true;
+    pub fn note_name_of_kafkajs(&mut self) {
+        self.has_name_of_kafkajs = true;
     }
 
-    pub fn has_mark_of_kafkajs(self) -> bool {
-        self.has_mark_of_kafkajs && self.may_be_kafkajs()
+    pub fn has_name_of_kafkajs(self) -> bool {
+        self.has_name_of_kafkajs && self.may_be_kafkajs()
     }
 
-    /// Whether the mark of another connection of its name holds for this one. KafkaJS greets over only one, and Java over all.
-    pub fn may_share_a_mark_of_kafkajs(self) -> bool {
-        !self.has_mark_of_kafkajs && !self.has_asked_for_versions && self.may_be_kafkajs()
+    pub fn is_surely_kafkajs(self) -> bool {
+        (self.has_mark_of_kafkajs || self.has_name_of_kafkajs) && self.may_be_kafkajs()
+    }
+
+    /// Whether what another connection of its name has shown holds for this one. KafkaJS greets over only one, and Java over all.
+    pub fn may_share_a_name_of_kafkajs(self) -> bool {
+        !self.has_name_of_kafkajs && !self.has_asked_for_versions && self.may_be_kafkajs()
     }
 
     fn may_be_kafkajs(self) -> bool {
@@ -262,7 +269,7 @@ impl ClientProfile {
     /// KafkaJS keeps half an answer when it connects again, and then throws where no application can catch it. But it passes over a
     /// whole one that answers nothing, which would break any other client's connection.
     pub fn keeps_torn_answers(self) -> bool {
-        self.has_mark_of_kafkajs()
+        self.is_surely_kafkajs()
     }
 
     /// Sarama 1.45 never opens a closed connection again for an admin request.

@@ -539,6 +539,9 @@ impl Entry {
             opened: connections.notes(to.connection).map_or(0, |it| it.opened),
             may_reuse_sequences: client.may_reuse_sequences(),
             after_abort: client.after_abort(to.header.version, has_fragile_signature),
+            is_watched_anew: image.version >= crate::gateway::SINCE
+                && !to.connection.is_tunnel()
+                && !client.was_shown_a_gateway(),
             retries_in_rounds: client.retries_in_rounds(),
             owed: self.owed_key(to, connections),
         });

@@ -16,7 +16,7 @@ use shoal_kafka_codec::ErrorCode;
 use shoal_partitions::{ConnectionId, ReplicaHandle};
 
 use super::admission::BETWEEN_NOTICES;
-use super::job::{Job, Kind, State};
+use super::job::{Job, Kind, Part, State};
 use super::tunnels::{idle_timeout, is_transactional};
 use super::{FarEnd, Gateway, Post};
 use crate::connections::{Connections, Reason, Responder};
@@ -31,7 +31,7 @@ const LONGEST_OPENING: Duration = Duration::from_millis(3200);
 /// Of batches that one leader has not answered. They share its link with replication. The scheduler bounds those that wait here.
 const WINDOW: Threshold<usize> = threshold!("api: bytes of writes in the tunnels to one leader", 4 << 20, 1);
 /// Of one caller. Each event visits these, and the later ones wait.
-const MOST_ACTIVE_JOBS: usize = 64;
+const MOST_ACTIVE_JOBS: usize = 512;
 /// What all waiting fetches may ask of their leaders together, and what one may ask of one leader. Each gets at least a batch.
 const FETCHED_BYTES: usize = 64 << 20;
 const FETCHED_BYTES_OF_A_LEADER: usize = 2 << 20;
@@ -285,10 +285,13 @@ impl Caller {
     /// Once one leader has news for a fetch, or a part of it is held up, the others are to answer with what they have.
     fn hurry(&mut self, cx: &mut Context, is_review: bool) {
         let Some(job) = self.jobs.front_mut() else { return };
-        let has_news = job.has_records() || job.errors().any(|it| it != ErrorCode::NotLeaderOrFollower);
-        let is_held_up = |state: &State| !matches!(state, State::Sent { .. });
+        let has_news = job.has_records()
+            || job
+                .errors()
+                .any(|it| !matches!(it, ErrorCode::NotLeaderOrFollower | ErrorCode::KafkaStorageError));
+        let is_held_up = |part: &Part| !matches!(part.state, State::Sent { .. }) && !part.is_unreadable();
         if let Kind::Fetch { is_hurried: is_hurried @ false, .. } = &mut job.kind
-            && (has_news || is_review && job.parts.iter().any(|it| is_held_up(&it.state)))
+            && (has_news || is_review && job.parts.iter().any(is_held_up))
         {
             *is_hurried = true;
             for tunnel in self.tunnels.values() {
@@ -315,6 +318,7 @@ impl Caller {
                 self.lacks_leaders_since = Some(since);
                 job.leave_out_the_misdirected();
             }
+            hides_errors.then(|| job.leave_out_the_unreadable());
         }
         job.fail_if_dealt_anew(cx.replicas.image());
         // Its leaders must hear of this before the abort that will follow.

@@ -62,7 +62,7 @@ impl Gateway {
 
         let notes = connections.notes(to.connection)?;
         let runs = hash(Vec::from_iter(ranked.iter().map(|it| it.incarnation().0)));
-        if profile.has_mark_of_kafkajs() && notes.announced_to.replace(runs) != Some(runs) {
+        if profile.has_name_of_kafkajs() && notes.announced_to.replace(runs) != Some(runs) {
             self.tell_all(TunnelMessage::OfKafkaJs(host, client_id), replicas);
         }
 

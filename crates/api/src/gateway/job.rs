@@ -154,6 +154,11 @@ impl Part {
         }
     }
 
+    /// Its leader's disk or object store does not give its records now.
+    pub fn is_unreadable(&self) -> bool {
+        self.error() == Some(ErrorCode::KafkaStorageError)
+    }
+
     /// Its leader may have acted on it, and will not say. Only what does no harm twice is sent again.
     pub fn doubt(&mut self) {
         self.state = match self.asked {
@@ -303,6 +308,16 @@ impl Job {
         misdirected.for_each(|part| part.state = State::LeftOut);
     }
 
+    /// The same for those that cannot be read now, unless all have failed. KafkaJS would drop the others' records, and back off.
+    pub(super) fn leave_out_the_unreadable(&mut self) {
+        if self.errors().count() < self.parts.len() {
+            self.parts
+                .iter_mut()
+                .filter(|it| it.is_unreadable())
+                .for_each(|part| part.state = State::LeftOut);
+        }
+    }
+
     /// KafkaJS deals records without keys to other partitions when it repeats a send, so those that are stored would be committed twice.
     /// A transaction's send with such a part and an error therefore fails for good. The job must be settled.
     pub(super) fn fail_if_dealt_anew(&mut self, image: &Image) {
@@ -424,10 +439,16 @@ impl Job {
         self.throttled_until = self.throttled_until.max(now + throttle);
         // A leader may refuse a transaction's batch in order to hear it from the client again.
         let is_transactional = matches!(self.kind, Kind::Write { transactional_id: Some(_), .. });
+        // So may it one that leaves a gap, and the clients of Kafka 2.0 can have an earlier batch at another gateway.
+        let has_one_in_flight =
+            self.to.header.version == PRODUCE_OF_KAFKAJS || !matches!(self.kind, Kind::Write { .. });
         let is_repeated = |error: ErrorCode| {
             self.retries_until.is_some_and(|until| {
                 error == ErrorCode::NotLeaderOrFollower
-                    || error.is_retriable() && !is_transactional && now < until
+                    || error.is_retriable()
+                        && !is_transactional
+                        && now < until
+                        && (has_one_in_flight || error != ErrorCode::RequestTimedOut)
             })
         };
         let mut is_any_unsent = false;

@@ -44,7 +44,7 @@ pub(crate) struct Gateway {
     post: Post,
     /// The clients that were shown this broker. They are served even if they have only been taken for KafkaJS, and write otherwise.
     shown: Option<Recent<ClientName, (), MOST_SHOWN>>,
-    /// The clients of which some connection, at any broker, has the mark of KafkaJS.
+    /// The clients of which some connection, at any broker, has begun as only KafkaJS does.
     marked: Option<Recent<ClientName, (), MOST_SHOWN>>,
     changes: Changes,
     /// The time of the last poll, if that left work for the next.
@@ -101,10 +101,10 @@ impl Gateway {
             connections.note_shown_a_gateway(connection);
         }
         if let Some(marked) = &self.marked
-            && connections.profile(connection).may_share_a_mark_of_kafkajs()
+            && connections.profile(connection).may_share_a_name_of_kafkajs()
             && connections.client_name(connection).is_some_and(|it| marked.get(&it).is_some())
         {
-            connections.note_mark_of_kafkajs(connection);
+            connections.note_name_of_kafkajs(connection);
         }
     }
 

@@ -96,6 +96,7 @@ impl From<Refusal> for Failure {
                 ErrorCode::CoordinatorLoadInProgress
             }
             Refusal::Displaced => ErrorCode::PolicyViolation,
+            Refusal::MayFollowLateOffsets => ErrorCode::InvalidTxnState,
             Refusal::LeftConnection => LEFT_CONNECTION,
             Refusal::InvalidGroupId => ErrorCode::InvalidGroupId,
             Refusal::UnknownGroup | Refusal::OtherKind(_) | Refusal::OtherType => ErrorCode::GroupIdNotFound,

@@ -116,6 +116,9 @@ impl Api {
     /// client may have repeated it over another since, and gone on.
     fn may_be_copy(&self, image: &Image, to: &Responder, step: Step<'_>, sender: Sender) -> bool {
         let repeats = self.connections.profile(to.connection).repeats_steps(to.header.version);
+        // Before that version, brokers do not tell each other who is.
+        let may_be_kafkajs = image.version < crate::gateway::SINCE
+            || self.connections.profile(to.connection).is_surely_kafkajs();
         // The coordinator itself closes a connection that is older than the producer's.
         let own = |id| {
             self.transactions.coordinator.connected_after_an_end(image, id).filter(|&it| it <= sender.opened)
@@ -128,7 +131,7 @@ impl Api {
             // What is added late stays empty. To ask KafkaJS again would lose records.
             Step::Add { id } => repeats && own(id).is_some_and(is_elsewhere),
             // KafkaJS would fail its commit, and has only one connection to a broker.
-            Step::End { id } => own(id).is_some_and(|it| repeats || is_elsewhere(it)),
+            Step::End { id } => own(id).is_some_and(|it| repeats || !may_be_kafkajs || is_elsewhere(it)),
         }
     }
 }

@@ -10,7 +10,7 @@ use shoal_base::{
     About, BrokerId, LeaderEpoch, Marker, Moment, Now, PartitionId, ProducerEpoch, Ruling,
     TransactionMessage, mark,
 };
-use shoal_groups::{Caller, Committed, Question, Transaction, TransactionNotice};
+use shoal_groups::{Caller, Committed, EarlierSets, Question, Transaction, TransactionNotice};
 use shoal_kafka_codec::ErrorCode;
 use shoal_kafka_codec::messages::txn_offset_commit_request::TxnOffsetCommitRequestTopic;
 use shoal_kafka_codec::messages::txn_offset_commit_response::{
@@ -257,7 +257,9 @@ impl Api {
         partition: PartitionId,
         ruling: &Ruling,
     ) {
-        if let Ruling::Permit { .. } | Ruling::PermitOfOneAddition { .. } = ruling
+        if let Ruling::Permit { .. }
+        | Ruling::PermitOfOneAddition { .. }
+        | Ruling::PermitOfUncountedAdditions { .. } = ruling
             && let Some(Asked { purpose: Purpose::Commit(commit), .. }) =
                 self.offset_permits.asked.get(&serial)
             && let doubted = self.doubted_positions(replicas.image(), &commit.group, &commit.positions)
@@ -299,20 +301,34 @@ impl Api {
         let again = ask_again(&self.connections, &to);
         let error = match *ruling {
             // Its producer has yet to be told that the group is added, so these may be the offsets of the aborted one.
-            Ruling::Permit { ref earlier, .. } | Ruling::PermitOfOneAddition { ref earlier, .. }
+            Ruling::Permit { ref earlier, .. }
+            | Ruling::PermitOfOneAddition { ref earlier, .. }
+            | Ruling::PermitOfUncountedAdditions { ref earlier, .. }
                 if to.header.version < ADDS_SINCE && earlier.iter().any(|marker| !marker.commits) =>
             {
                 again
             }
-            Ruling::Permit { number, .. } | Ruling::PermitOfOneAddition { number, .. }
+            Ruling::Permit { number, .. }
+            | Ruling::PermitOfOneAddition { number, .. }
+            | Ruling::PermitOfUncountedAdditions { number, .. }
                 if number > marked && replicas.leading(partition).is_ok_and(|it| it.epoch == epoch) =>
             {
                 let Some(fence) = self.connections.fence(to.connection) else { return };
                 self.groups.sender = fence.sender(to.connection);
-                let replaces_earlier = matches!(ruling, Ruling::PermitOfOneAddition { .. })
-                    && self.connections.profile(to.connection).repeats_offsets_whole(to.header.version);
+                let earlier_sets = match ruling {
+                    _ if !self
+                        .connections
+                        .profile(to.connection)
+                        .repeats_offsets_whole(to.header.version) =>
+                    {
+                        EarlierSets::Own
+                    }
+                    Ruling::PermitOfOneAddition { .. } => EarlierSets::Late,
+                    Ruling::PermitOfUncountedAdditions { .. } => EarlierSets::InDoubt,
+                    _ => EarlierSets::Own,
+                };
                 let has_own_epoch = to.header.version >= ADDS_SINCE;
-                let transaction = Transaction { producer, number, has_own_epoch, replaces_earlier };
+                let transaction = Transaction { producer, number, has_own_epoch, earlier_sets };
                 let question = Question::CommitInTransaction(caller, positions, transaction);
                 let call = Call { now, replicas, to };
                 return self.groups.ask_one(call, Ok((&group, question)), move |_, answer| {
@@ -322,6 +338,7 @@ impl Api {
             }
             Ruling::Permit { .. }
             | Ruling::PermitOfOneAddition { .. }
+            | Ruling::PermitOfUncountedAdditions { .. }
             | Ruling::Pending
             | Ruling::Unavailable => again,
             Ruling::NotOpen if to.header.version >= KNOWS_ABORTABLE_SINCE => ErrorCode::TransactionAbortable,

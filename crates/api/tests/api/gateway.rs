@@ -32,8 +32,12 @@ fn spread(mut cluster: Cluster) -> Cluster {
 /// Only brokers that share a partition hear each other here.
 fn linked(mut cluster: Cluster) -> Cluster {
     let (id, uuid) = (cluster.image.next_topic_id(), uuid::Uuid::from_u128(6));
-    let partitions = [[2, 0, 1], [1, 2, 0]].map(|it| shoal_metadata::Partition::new(it.map(shoal_base::BrokerId)));
-    cluster.commit([Record::TopicCreated { id, uuid, name: "other".into() }, Record::PartitionsAdded(id, partitions.into())]);
+    let partitions =
+        [[2, 0, 1], [1, 2, 0]].map(|it| shoal_metadata::Partition::new(it.map(shoal_base::BrokerId)));
+    cluster.commit([
+        Record::TopicCreated { id, uuid, name: "other".into() },
+        Record::PartitionsAdded(id, partitions.into()),
+    ]);
     cluster.wait(200);
     cluster
 }
@@ -566,12 +570,51 @@ fn a_burst_of_writes_waits_at_its_gateway_for_as_long_as_its_queue_moves() {
         let mut cluster = spread(Cluster::new(2).upgraded());
         let (client, request) = (cluster.connect(0), write(&[1], &small()).with_timeout_ms(30_000));
         cluster.call(client, 7, &request);
+        let roomy = shoal_partitions::Balance { limit: 1 << 30, ..Default::default() };
+        cluster.brokers[1].api.update_balances(|all| *all = vec![(shoal_base::BrokerId(0), roomy)]);
         cluster.silent = true;
-        (0..2000).for_each(|_| cluster.send(client, 7, &request.clone().with_acks(acks)));
+        (0..10_000).for_each(|_| cluster.send(client, 7, &request.clone().with_acks(acks)));
         for _ in 0..500 {
             cluster.wait(50);
             cluster.deliver_once();
         }
-        assert_eq!(end(&cluster, 1, 1), 2001, "acks={acks}");
+        assert_eq!(end(&cluster, 1, 1), 10_001, "acks={acks}");
     }
+}
+
+#[test]
+fn a_producer_that_began_midway_goes_on_after_a_send_that_failed_in_part() {
+    let mut cluster = spread(Cluster::new(2).upgraded());
+    let client = shown_a_gateway(&mut cluster, 0);
+    let mut send = |first: i32, count: i32, has_a_large_part: bool| {
+        let mut builder = shoal_records::BatchBuilder::default();
+        (0..count).for_each(|it| builder.push(1, Some(b"k"), Some(&[first as u8, count as u8, it as u8])));
+        let sequence = Sequence { producer: 7, epoch: 0, first, last: first + count - 1 };
+        let mut request = write(&[1], &builder.finish(Codec::None, Some(sequence))).with_timeout_ms(30_000);
+        let large = has_a_large_part.then(|| write(&[0], &batch(&[1], 2 << 20, Codec::None, Some(sequence))));
+        request.topic_data.extend(large.into_iter().flat_map(|it| it.topic_data));
+        cluster.send(client, 7, &request);
+        cluster.wait(2500);
+        answer(&mut cluster, client).unwrap()[0].0
+    };
+    assert!((0..6).any(|_| send(5, 1, false) == 0));
+    assert_eq!(send(6, 1, true), 0);
+    assert_eq!(
+        send(6, 2, false),
+        0,
+        "the client has taken that sequence back, since the other part has failed"
+    );
+}
+
+#[test]
+fn a_gateway_does_not_repeat_a_batch_of_kafka_2_0_that_leaves_a_gap() {
+    let mut cluster = spread(Cluster::new(2).upgraded());
+    let client = cluster.connect(0);
+    let second = batch(&[1], 5, Codec::None, Some(Sequence { producer: 7, epoch: 0, first: 1, last: 1 }));
+    cluster.send(client, 6, &produce(&[(1, &second)]).with_timeout_ms(30_000));
+    cluster.wait(200);
+    assert_eq!(
+        cluster.receive::<ProduceRequest>(client, 6).map(|it| outcomes(&it)),
+        Some(vec![(TIMED_OUT, -1)])
+    );
 }

@@ -198,10 +198,21 @@ impl Writers {
         log: &Log,
     ) -> Result<(), Rejection> {
         let known = log.transactions();
-        let writer =
+        let mut writer =
             self.newest.get_mut(&(id, batch.producer)).filter(|it| it.has_sent(batch, flow.connection));
         let Some(abort) = abort_before(log, batch).filter(|it| !known.has_fenced(it)) else {
             let last = known.last_markers().get(&batch.producer).map(|it| it.offset);
+            let unwatched = |it: &&mut Writer| it.watched.is_none_or(|it| Some(it.0) != last);
+            if let Some(writer) = writer.as_deref_mut().filter(unwatched).filter(|_| flow.is_watched_anew) {
+                let aborts = |it: &&LastMarker| {
+                    it.epoch == batch.epoch && !known.may_have_committed(it) && !known.has_fenced(it)
+                };
+                let abort = known.last_markers().get(&batch.producer).filter(aborts);
+                // Another leader has taken this transaction's first batch unasked, over a connection that cannot be this one.
+                let elsewhere = ConnectionId(!flow.connection.0);
+                writer.watched =
+                    abort.filter(|it| !flow.must_repeat_after(it)).map(|it| (it.offset, elsewhere));
+            }
             let watched = writer.and_then(|it| it.watched.as_mut()).filter(|it| Some(it.0) == last);
             if let Some((_, over)) = watched.filter(|it| it.1 != flow.connection) {
                 if is_new() {
@@ -221,11 +232,7 @@ impl Writers {
         let Some(Writer { awaited_repeats: awaited, watched, .. }) = writer else {
             return Err(Rejection::MAY_BE_ABORTED);
         };
-        let must_repeat = match flow.after_abort {
-            AfterAbort::Repeat => true,
-            AfterAbort::RepeatIfNoneCame => abort.found_nothing(),
-            AfterAbort::Watch | AfterAbort::BySequence => false,
-        };
+        let must_repeat = flow.must_repeat_after(abort);
         *watched = (!must_repeat).then_some((abort.offset, flow.connection));
         if must_repeat && !awaited.contains(&(batch.first, abort.offset)) {
             mark!("api: the first write after an abort must come again");
@@ -294,6 +301,17 @@ pub(crate) fn abort_before(log: &Log, batch: Sequence) -> Option<&LastMarker> {
     let known = log.transactions();
     let last = known.last_markers().get(&batch.producer).filter(|it| it.epoch == batch.epoch)?;
     (!known.open().contains_key(&batch.producer) && !known.may_have_committed(last)).then_some(last)
+}
+
+impl ExplicitFlow {
+    /// Whether the first batch after this abort must come twice. Otherwise it is watched.
+    fn must_repeat_after(self, abort: &LastMarker) -> bool {
+        match self.after_abort {
+            AfterAbort::Repeat => true,
+            AfterAbort::RepeatIfNoneCame => abort.found_nothing(),
+            AfterAbort::Watch | AfterAbort::BySequence => false,
+        }
+    }
 }
 
 impl Writer {

@@ -131,6 +131,9 @@ impl Leader {
                 && log.begins_as_last(sequence)
                 || shown == SequenceHint::LostCount && log.knows_producer(sequence.producer);
         let is_abandoned = shown == SequenceHint::Abandoned && log.begins_as_last(sequence);
+        // That a producer once skipped hides nothing of its last batch.
+        let check =
+            if check == Unknowable && (may_be_wound_back || is_abandoned) { OutOfOrder } else { check };
         let settled = match (check, shown) {
             (_, SequenceHint::Redone) if is_used && began.is_none() => Some(Next),
             (Duplicate { .. }, _) if began.is_some() || !header.is_transactional() => None,

@@ -270,11 +270,16 @@ impl Shard {
                     Ok(entry @ Entry { state, changed, synced, .. }) => {
                         let (number, earlier) =
                             (state.number() + 1, state.markers_to_send(partition).collect());
+                        let image = world.replicas.image();
+                        let is_of_groups =
+                            image.topic(partition.topic).is_some_and(|it| it.name == Topic::OF_GROUPS);
                         let permit = match entry.was_added_once(partition) {
-                            true if world.replicas.image().version >= Version::V13 => {
-                                Ruling::PermitOfOneAddition { number, earlier }
+                            _ if image.version < Version::V13 || !is_of_groups => {
+                                Ruling::Permit { number, earlier }
                             }
-                            _ => Ruling::Permit { number, earlier },
+                            Some(true) => Ruling::PermitOfOneAddition { number, earlier },
+                            None => Ruling::PermitOfUncountedAdditions { number, earlier },
+                            Some(false) => Ruling::Permit { number, earlier },
                         };
                         (permit, changed == synced)
                     }

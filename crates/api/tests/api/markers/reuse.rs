@@ -364,9 +364,9 @@ fn sarama_and_franz_go_are_asked_again_only_if_nothing_of_the_aborted_transactio
 
 /// `journal/bugs/renamed-sarama-passes-for-kafkajs.md`
 #[test]
-#[should_panic(expected = "the next leader goes on")]
 fn a_watched_producer_cannot_go_on_at_another_leader() {
-    let (mut cluster, left) = after_an_abort();
+    let (cluster, left) = after_an_abort();
+    let mut cluster = cluster.upgraded();
     assert_eq!(cluster.write_as_kafkajs(2, left, 1), Some(Ok(2)));
     cluster.elect(0, 1);
     cluster.wait(200);

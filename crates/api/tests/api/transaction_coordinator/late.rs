@@ -231,16 +231,16 @@ fn offset_after_two_that_were_given_up(offsets: [i64; 2], has_own: bool) -> Outc
         cluster.wait(1000);
     }
     if has_own {
-        commit_other_partition(cluster, &producer, own);
+        commit_other_partition(cluster, &producer, own).unwrap();
     }
     producer.end(cluster, true).unwrap();
     cluster.stable_offset()
 }
 
-fn commit_other_partition(cluster: &mut Cluster, producer: &Producer, over: Client) {
+fn commit_other_partition(cluster: &mut Cluster, producer: &Producer, over: Client) -> Outcome<()> {
     let mut other = producer.committing(7);
     other.topics[0].partitions[0].partition_index = 1;
-    assert_eq!(cluster.call(over, 1, &other).topics[0].partitions[0].error_code, 0);
+    outcome(cluster.call(over, 1, &other).topics[0].partitions[0].error_code)
 }
 
 #[test]
@@ -256,7 +256,7 @@ fn the_same_offsets_that_kafkajs_gave_up_twice_give_way_to_its_own() {
 }
 
 /// The offset of the first of two sets that arrive after an abort. The first comes twice.
-fn offset_after_two_sets(between: impl FnOnce(&mut Cluster, &Producer)) -> Outcome<i64> {
+fn offset_after_two_sets(between: impl FnOnce(&mut Cluster, &Producer, Client)) -> Outcome<i64> {
     let cluster = &mut cluster();
     let (mut producer, own) = (Producer::new(cluster, Explicit), cluster.greet(0));
     cluster.ask(0, 1, &producer.adding_offsets());
@@ -266,23 +266,33 @@ fn offset_after_two_sets(between: impl FnOnce(&mut Cluster, &Producer)) -> Outco
         cluster.call(own, 1, &producer.committing(50));
         cluster.wait(1000);
     }
-    between(cluster, &producer);
-    commit_other_partition(cluster, &producer, own);
+    between(cluster, &producer, own);
+    commit_other_partition(cluster, &producer, own)?;
     producer.end(cluster, true).unwrap();
     cluster.stable_offset()
 }
 
 #[test]
 fn kafkajs_keeps_both_sets_of_offsets_that_it_has_added() {
-    assert_eq!(offset_after_two_sets(|cluster, it| _ = cluster.ask(0, 1, &it.adding_offsets())), Ok(50));
+    assert_eq!(offset_after_two_sets(|cluster, it, _| _ = cluster.ask(0, 1, &it.adding_offsets())), Ok(50));
+}
+
+/// `journal/bugs/second-given-up-offsets-count.md`
+#[test]
+fn after_offsets_that_kafkajs_gave_up_twice_a_new_coordinator_has_it_abort() {
+    let offset = offset_after_two_sets(|cluster, _, _| cluster.hand_over(cluster.home(), Some(1)));
+    assert_eq!(offset, Err(InvalidTxnState));
 }
 
 /// `journal/bugs/second-given-up-offsets-count.md`
 #[test]
 #[should_panic(expected = "the given-up offsets count")]
-fn offsets_that_kafkajs_gave_up_twice_give_way_at_a_new_coordinator_too() {
-    let offset = offset_after_two_sets(|cluster, _| cluster.hand_over(cluster.home(), Some(1)));
-    assert!(offset == Ok(-1), "the given-up offsets count");
+fn offsets_that_kafkajs_gave_up_twice_give_way_to_two_sets_of_its_own() {
+    let offset = offset_after_two_sets(|cluster, producer, own| {
+        cluster.ask(0, 1, &producer.adding_offsets());
+        commit_other_partition(cluster, producer, own).unwrap();
+    });
+    assert!(offset != Ok(50), "the given-up offsets count");
 }
 
 #[test]
@@ -332,6 +342,9 @@ fn an_end_that_is_its_connections_first_request_counts_only_when_it_comes_again(
 #[test]
 fn kafkajs_commits_with_a_new_connections_first_request_however_often_it_reconnects() {
     let cluster = &mut cluster();
+    let seed = cluster.connect(1);
+    cluster.call(seed, 2, &ApiVersionsRequest::default());
+    cluster.call(seed, 6, &MetadataRequest::default());
     let (mut producer, mut own) = (Producer::new(cluster, Explicit), cluster.connect(0));
     for (reconnects, readable) in [(false, (1, false)), (true, (2, false)), (true, (3, false))] {
         cluster.call(own, 1, &producer.adding(vec![0]));
@@ -348,7 +361,6 @@ fn kafkajs_commits_with_a_new_connections_first_request_however_often_it_reconne
 
 /// `journal/bugs/renamed-sarama-passes-for-kafkajs.md`
 #[test]
-#[should_panic(expected = "the late end counts")]
 fn a_late_end_in_the_version_of_kafkajs_does_nothing_though_its_producer_has_no_connection() {
     let cluster = &mut cluster();
     let mut producer = Producer::new(cluster, Explicit);
