@@ -9,7 +9,7 @@ and on crowded cores even its own cases lost up to 43 confirmed records. A send 
 
 The code is in `api/src/gateway`, and works from cluster version 13.
 
-- **Metadata in version 6** names one *gateway* as every partition's leader, unless the connection has greeted as KafkaJS does not. It is one of all the listed brokers, by a hash of the client's address and id.
+- **Metadata in version 6** names one *gateway* as every partition's leader, unless the connection has greeted as KafkaJS does not. It is one of all the listed brokers, by a hash of the client's id.
 - **Any broker passes on** Produce, Fetch, ListOffsets and DeleteRecords in the versions of KafkaJS and of Kafka 2.0. The gateway is also told who was shown it, and serves such a client in any older version.
 - **A tunnel** stands for one client's connection at one leader. There it is a connection like any other, with the client's user and address, so the same handlers judge it.
 - **A leader that cannot take a write ends the tunnel** and says how many requests it began. The gateway sends the rest to whoever leads by then, in order. A batch whose fate is unknown is repeated only if it has a sequence.
@@ -42,6 +42,21 @@ It also showed that several cases struck at broker 1 while their client's gatewa
 | A choice among preferred leaders, or among replicas | Reassignments and new topics would still change it. With several leaders most records pay the hop anyway. |
 | One made-up broker id for whichever broker is the gateway | KafkaJS would have one fetcher, and repeat all of a send. But it keeps one object for all ids at its seed's address, and would confirm a send of which it has sent nothing. |
 
+## Changing gateways
+
+A gateway that is demoted, cut off from one broker, or only a stand-in, is left while it still serves. `api/src/gateway/changes.rs` makes that safe with two facts about KafkaJS.
+
+- **A closed connection makes it end all its fetches,** since it drops that broker from its list. So a broker that passes a listed one over tells all others, and the new gateway hangs up on a consumer's first fetch. The same fetch passes when it comes again.
+  An old connection is hung up on only if it has been idle for a poll, and the client has been sent elsewhere since. Twelve consumers got 40 of 792 records twice before, and none after.
+- **No call begins while expired metadata is renewed.** So an answer that may change the gateway waits 1.5 s, by when the calls that have begun have their connections. A failover does not wait.
+
+| Option that lost, on reading | Why |
+|---|---|
+| Leave the broker that is passed over out of the list | It may still be the client's coordinator, and the new gateway's fetcher asks once before it looks at the list. |
+| Hang up on every consumer's first fetch | Each start would take up to 10 s longer. |
+| Take any notice for a change | A hang-up renews the metadata, which sends the next notice, so slow namesakes would hang each other up for ever. |
+| Give the gateway another rack in each answer, so that a retry leaves nothing out | KafkaJS keeps its object for the seed. |
+
 ## Wrong guesses
 
 - We first numbered tunnels among the leader's own connections, by their opening. But the explicit protocol of transactions refuses a batch from an *older* connection, and a late write would open a *new* tunnel. A tunnel now has the age of its client's connection.
@@ -58,14 +73,13 @@ It also showed that several cases struck at broker 1 while their client's gatewa
 - `producer_byte_rate` counts at the gateway, so one producer gets the quota once, and not once for each leader.
 - A producer without idempotence repeats its whole send if one leader dies with a part of it, and so stores more twice. It no longer fails.
 - An idempotent producer has one request in flight in all, where it had one for each broker.
+- All clients of one id share a gateway, since [their addresses cannot count](bugs/gateway-follows-the-clients-address.md).
 - A client that cannot reach its gateway reaches no partition, unless the brokers have lost that one too.
 - `admin.fetchTopicMetadata()` names the gateway as every leader. Replicas and ISRs are true.
 - A client keeps the true leaders that it got before the raise for up to five minutes. If one of those dies meanwhile, its send can still be torn.
 
 ## What is left
 
-A leader that has forgotten a producer takes a repeated batch as proof that its client has no earlier one. A gateway's own repeat looks the same. That is true of KafkaJS, which has one request in flight, but need not be of a client of Kafka 2.0. We read this in the code, and no seed has shown it.
-
 Neither the hop nor a wide consumer has been timed, and no run on real processes had more than six brokers. A write of another client pays for two more look-ups of its connection.
 
-[A call to several topics can straddle two gateways](bugs/send-straddles-a-gateway-that-returns.md) when a broker returns. When an answer is lost, [records can be stored twice](bugs/concurrent-kafkajs-stores-twice.md).
+[A call to several topics can straddle two gateways](bugs/send-straddles-a-gateway-that-returns.md) if it connects slowly. When an answer is lost, [records can be stored twice](bugs/concurrent-kafkajs-stores-twice.md).

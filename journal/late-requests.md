@@ -51,7 +51,7 @@ If one was, a request that ends this silence and has been overtaken in it is ref
 | Let the kernel close the connection after one lost probe | Every lost packet would cost an innocent client its connection. |
 | Watch every connection from its start | Each idle producer would cost a packet a second. Only librdkafka's are watched so, until they produce, fetch or join a group. |
 
-A broker watches up to 256 connections of each sort, and can miss an outage of under 1.75 s.
+A broker watches up to 256 connections of each sort, and can miss an outage of under 1.75 s. The kernel [breaks any other of librdkafka's](bugs/idle-librdkafka-undoes-a-later-commit.md) in an outage of 3 s.
 
 ## What it costs
 

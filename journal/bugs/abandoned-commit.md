@@ -1,14 +1,14 @@
 # abandoned-commit
 
-**Status:** open, tried. **Kind:** B.
+**Status:** partly fixed. **Kind:** B.
 
 **Feature:** consuming. **Title:** A commit that a proxy has held undoes a later one.
 
-**What is left:** A commit of offsets that its client has given up can undo a later one, if a proxy holds it and does not pass the close on. A consumer that starts just then reads records again, or skips what it was to read again.
+**What is left:** A commit of offsets that a client outside the group has given up can undo a later one, if a proxy holds it and does not pass the close on. A consumer that starts just then reads records again, or skips some. Java, and librdkafka with its own `client.id`, are safe from their own.
 
 **Met:** in rare faults.
 
-**Test:** `commit-is-held-at-a-proxy`.
+**Test:** `nor_under_the_default_client_id_of_librdkafka`.
 
 **On Kafka:** In `commit-is-held-at-a-proxy` 30 becomes 20 there too.
 
@@ -59,4 +59,5 @@ excuses an offset that goes back to an unanswered commit. `operators::so_is_a_co
 
 This was filed as a limit. An independent check of 0.3.0 showed that it can be fixed or narrowed, at the price of a wait, an error or a new format.
 
-**Why it is open again.** 0.5.0 called this a limit. An independent check of 0.5.0 found that no attempt shows it: where two histories look the same, a broker can still refuse, wait or keep the data. Refusing broke three stock clients. It could still be tried for client ids that are not a library's default.
+**The third fix.** A doubted commit is hung up on if a newer connection of the same address and client id has committed since. That is done for Java, which asks again, and for librdkafka under a client id of its own.
+`commit-is-held-at-a-proxy` failed before, and `a_commit_that_a_proxy_has_held_undoes_none_that_its_client_has_made_over_a_newer_connection` has both. Two admin clients of librdkafka that share such a name, and change the same offsets in turn, now each see an error. For the other clients the attempt above stands.

@@ -1,14 +1,6 @@
 # cold-partition-holds-up-a-gateways-fetch
 
-**Status:** open, no time. **Kind:** E.
-
-**Feature:** consuming. **Title:** A slow read at one leader holds up all of a KafkaJS consumer's records.
-
-**What is left:** While one leader waits for a slow store or disk, a consumer of KafkaJS gets the records of other leaders 8 s late or more. Read old records with a consumer of their own.
-
-**Met:** in one fault.
-
-**Test:** `cold-partition-holds-up-a-gateways-fetch`.
+**Status:** fixed. **Kind:** E.
 
 **Found by:** an independent check of the work on 0.6.0.
 
@@ -16,4 +8,10 @@
 
 **The cause.** A hurried part without records still gets `GRACE_FOR_A_DISK`, and the gateway answers only once every part is settled.
 
-**A fix to try:** Tell a hurried leader that the response has records, so that it waits only for `COLD_READ_WAIT`.
+**The fix.** A hurried fetch waits for the disk only as one with records does. And the gateway leaves a partition with KAFKA_STORAGE_ERROR out, unless all have failed.
+
+**What failed.** With the first alone, live records still waited 6 to 10 s. The slow store's partition got that error, for which KafkaJS drops the whole response and backs off.
+
+**The test.** The case of this name.
+
+**The cost.** Beside a sound partition, KafkaJS is not told that another cannot be read. The brokers' status says so.

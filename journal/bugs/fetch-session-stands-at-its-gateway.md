@@ -1,14 +1,6 @@
 # fetch-session-stands-at-its-gateway
 
-**Status:** open, no time. **Kind:** C.
-
-**Feature:** consuming. **Title:** A consumer made for Kafka 2.0 can stop for good when a leader moves.
-
-**What is left:** If its gateway led all that it first fetched, a consumer made for Kafka 2.0 reads no more of a partition that moves, and reports no error. Restart it, or use a newer client or `api_version`.
-
-**Met:** in one fault.
-
-**Test:** `fetch-session-stands-at-its-gateway`.
+**Status:** fixed. **Kind:** C.
 
 **Found by:** an independent check of the work on 0.6.0.
 
@@ -16,4 +8,6 @@
 
 **The cause.** The first fetch needs no tunnel, so it opens a session. No fetch of a session is passed on. It gets NOT_LEADER_OR_FOLLOWER, and the metadata names the same broker again.
 
-**A fix to try:** Give no session to a connection that may use a gateway, and end those from before the raise.
+**The fix.** A client that may use a gateway gets no session, and one from before the raise ends.
+
+**The tests.** The case, and `a_client_that_may_use_a_gateway_has_no_session_which_a_move_would_strand`.

@@ -1,14 +1,6 @@
 # gateway-drops-a-burst-without-acks
 
-**Status:** open, no time. **Kind:** A.
-
-**Feature:** producing. **Title:** A gateway drops much of a burst of KafkaJS, or stores some twice.
-
-**What is left:** With no fault, a gateway fails those of a producer's sends that it cannot finish within 4.5 s, at 64 for each round trip. With `acks: 0` they are lost, and otherwise some are stored twice or fail. Put many records into each send, and await it.
-
-**Met:** in one fault.
-
-**Test:** `gateway-drops-a-burst-without-acks` and `gateway-times-a-burst-out`.
+**Status:** fixed. **Kind:** A.
 
 **Found by:** an independent check of the work on 0.6.0.
 
@@ -16,4 +8,8 @@
 
 **The cause.** A caller works on `MOST_ACTIVE_JOBS` requests, but the scheduler lets thousands begin, and the time of each runs from its arrival. One that is sent just before it is due ends the tunnel, and leaves all in it in doubt. Those behind it fail unsent.
 
-**A fix to try:** Count a job's time from when it becomes active, or read no more of a connection that has so many.
+**The fix.** A request's time runs from its connection's last success before its turn, up to its own time-out. One that wants no answer has an hour. And a caller works on 512 requests.
+
+**The tests.** The case of this name, `gateway-times-a-burst-out`, and `a_burst_of_writes_waits_at_its_gateway_for_as_long_as_its_queue_moves`.
+
+**The cost.** Each event of a connection with so long a queue visits eight times as many requests. It was not timed.

@@ -1,14 +1,6 @@
 # gateway-follows-the-clients-address
 
-**Status:** open, no time. **Kind:** B.
-
-**Feature:** consuming. **Title:** KafkaJS gets records twice if brokers see it at different addresses.
-
-**What is left:** If the brokers see it at different addresses, as behind some NATs and proxies, a consumer of KafkaJS can be handed a record twice, with no fault and no rebalance. Skip offsets that were already seen.
-
-**Met:** in one fault.
-
-**Test:** `gateway-follows-the-clients-address`.
+**Status:** fixed. **Kind:** B.
 
 **Found by:** an independent check of the work on 0.6.0.
 
@@ -16,4 +8,10 @@
 
 **The cause.** The gateway is chosen by a hash that includes the client's address, and KafkaJS asks any broker that it is connected to. So its gateway changes while the last one serves, as in [two-gateways-deliver-a-record-twice](two-gateways-deliver-a-record-twice.md).
 
-**A fix to try:** Leave the address out of the hash.
+**The fix.** The gateway depends on the client id alone.
+
+**The tests.** The case, and `every_broker_shows_kafkajs_the_same_one_leader_and_other_clients_the_true_ones`, in which each broker now sees another address.
+
+**The cost.** All clients of one id share a gateway, and so one broker's capacity. A large fleet needs several ids.
+
+**What lost,** on reading. To drop the address only for an id that has been seen at two needs every broker to know that for good, and a fleet always is.

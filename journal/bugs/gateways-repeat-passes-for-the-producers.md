@@ -1,14 +1,6 @@
 # gateways-repeat-passes-for-the-producers
 
-**Status:** open, no time. **Kind:** E.
-
-**Feature:** producing. **Title:** A quiet producer of Kafka 2.0 fails writes when its gateway fails.
-
-**What is left:** If Java's idempotent producer of Kafka 2.0 has been silent for two days, and its gateway fails as it writes again, some writes fail with UNKNOWN_SERVER_ERROR. Use a newer client.
-
-**Met:** in one fault.
-
-**Test:** `gateways-repeat-passes-for-the-producers`.
+**Status:** fixed. **Kind:** E.
 
 **Found by:** an independent check of the work on 0.6.0.
 
@@ -16,4 +8,6 @@
 
 **The cause.** As in [the journal of forgotten producers](../forgotten-producers.md), a later batch is refused once. But the new gateway repeats it, which the leader takes for proof that the client has no earlier one.
 
-**A fix to try:** Let a gateway repeat that refusal only for a batch with the bytes of KafkaJS.
+**The fix.** A gateway repeats a batch that has timed out or left a gap only in KafkaJS's version. Other clients get the error, and repeat their own earliest batch.
+
+**The test.** `a_gateway_does_not_repeat_a_batch_of_kafka_2_0_that_leaves_a_gap`. The case needs the jars of Kafka 2.0, and was not run again.

@@ -4,11 +4,11 @@
 
 **Feature:** producing. **Title:** An idempotent KafkaJS can store records without keys twice.
 
-**What is left:** If an answer is lost, an idempotent KafkaJS stores records without keys twice when its retry deals them to other partitions. Give them keys or partitions.
+**What is left:** If its gateway fails with an answer, or only some records have keys, an idempotent KafkaJS stores those without keys twice when its retry deals them to other partitions. Give them keys or partitions.
 
 **Met:** in one fault.
 
-**Test:** `keyless-record-is-stored-again-in-another-partition`.
+**Test:** `so_it_is_at_another_gateway`.
 
 **Found by:** an independent check.
 
@@ -27,4 +27,7 @@ A partition that stored nothing of the first attempt cannot tell: the batch is i
 
 A later check saw the case of this name fail once in nine runs, with 13 records lost and 13 stored twice. That is probably [keyless-kafkajs-loses-records](keyless-kafkajs-loses-records.md).
 
-**A fix that was weighed, and not built.** A client's retry now comes to the same gateway, which could know it by the first records of its batches: dealing them out anew does not change that set. But it could only fail the send. To confirm it unstored would leave a gap in the second partition's sequences, and would drop a true second send of the same records.
+**The second fix** (`api/src/data/dealings.rs`). A retry comes to the same gateway, which knows it by the first records of its batches: dealing them out anew does not change that set. It is refused as a whole, with an error that KafkaJS retries, until the partitioner's turns have come round. It is then a true retry.
+After three refusals the send fails. `keyless-record-is-stored-again-in-another-partition` failed before, and `a_retry_that_is_dealt_out_anew_is_refused_until_it_is_a_true_one_or_fails` has both ends. The price is that an equal send to other partitions, just after a reconnection, can fail once.
+
+**Why the rest stays.** Another gateway has not seen the first attempt, and the partition that has it may not be in the retry. Where some records have keys, the first records differ too.

@@ -1,18 +1,6 @@
 # new-epoch-stores-twice
 
-**Status:** open, no time. **Kind:** B.
-
-**Feature:** producing. **Title:** A batch that is sent again in a new epoch is stored twice.
-
-**What is left:** A client that takes a new epoch, as after a delivery time-out, can store unacknowledged records twice. Make the delivery time-out longer than any outage, or set librdkafka's `message.timeout.ms=0`.
-
-**Met:** in rare faults.
-
-**Test:** `stored-again-in-a-new-epoch`, `stored-again-in-spite-of-the-gapless-guarantee`.
-
-**On Kafka:** `stored-again-in-a-new-epoch` stores the record twice there too. `stored-once-without-a-delivery-time-out` shows the remedy on both. We used to advise librdkafka's gapless guarantee, which helps on neither.
-
-**Two histories:** A batch's answer is lost, and the client sends it again in a new epoch. Or the answer arrives, the client takes a new epoch for another reason, and the application sends an equal record. The bytes are the same, and the second must be stored.
+**Status:** fixed. **Kind:** B.
 
 **Found by:** the survey of `a6a1108`, among the limits that the documents admitted.
 
@@ -28,8 +16,10 @@ would miss a client that cuts its batches anew.
 What a broker can do is never to cause a new epoch. A gap is retriable at first, and that is now [timed for each gap](young-gap.md),
 which closes a way in which it still did.
 
-**The client is at fault.** Its id, epoch and sequence are all that marks a batch as a retry, and it changes two of them while it does not know the batch's outcome. [Comparing records](other-contents-pass-for-a-retry.md) cannot help, since they are equal in both histories.
+**The fix.** To drop the batch would be wrong, but it can be refused. A new epoch's first batch gets UNKNOWN_SERVER_ERROR if any of its records has the key, value and timestamp of one in the last epoch's remembered batches. That also covers a client that cuts its batches anew.
+It holds for ten epochs, since each refusal costs the client one. After that it is the application that insists.
 
-A test was expected to fail on the first history. It became `produce::the_same_records_in_a_new_epoch_are_a_new_write`, which sends the same bytes, and demands what the second needs.
+**The tests.** Both cases failed before. `a_new_epoch_that_begins_with_a_record_of_the_last_is_refused_and_an_equal_one_of_another_time_is_stored` replaces the test that demanded the second copy.
 
-**Why it is open again.** 0.5.0 called this a limit. An independent check of 0.5.0 found that no attempt shows it: where two histories look the same, a broker can still refuse, wait or keep the data. Refuse a new epoch's first batch if it equals one of the last five, timestamps included. What a broker does today is held by `the_same_records_in_a_new_epoch_are_a_new_write`.
+**The cost.** The application is told that records have failed which are stored, and so do new ones in the same batch. With the gapless guarantee that is fatal. An equal record of the same millisecond fails too. Each new epoch reads a producer's last batches.
+A batch that compaction has taken, or that is too large to compare, is not recognised.

@@ -1,14 +1,6 @@
 # once-forgotten-kafkajs-fails-send-after-send
 
-**Status:** open, no time. **Kind:** C.
-
-**Feature:** producing. **Title:** An idempotent KafkaJS that was once forgotten can fail nearly every send.
-
-**What is left:** If an idempotent KafkaJS has been silent for two days or has outlived its topic, and any later send fails in part, nearly all its sends to several partitions fail from then on. Make the producer anew after UNKNOWN_SERVER_ERROR.
-
-**Met:** in one fault.
-
-**Test:** `once-forgotten-kafkajs-fails-send-after-send` and `kafkajs-that-outlived-its-topic-fails-send-after-send`.
+**Status:** fixed. **Kind:** C.
 
 **Found by:** an independent check of the work on 0.6.0.
 
@@ -16,4 +8,6 @@
 
 **The cause.** A producer that begins midway has `has_skipped` for good, so each batch that it winds back is `Unknowable`, even behind an abandoned one. KafkaJS then winds back the send's other partitions, whose batches were stored, and those refuse the next send.
 
-**A fix to try:** Let a batch that begins as the last one did be judged against that one, whatever was skipped before.
+**The fix.** A wound-back batch that begins as the last one did is judged against that, whatever was skipped before.
+
+**The tests.** Both cases, and `a_producer_that_began_midway_goes_on_after_a_send_that_failed_in_part`.

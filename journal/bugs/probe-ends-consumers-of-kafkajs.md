@@ -2,13 +2,13 @@
 
 **Status:** partly fixed. **Kind:** C.
 
-**Feature:** consuming. **Title:** A reset connection can end KafkaJS amid an admin call or a transaction.
+**Feature:** consuming. **Title:** Behind NAT, a reset connection can end KafkaJS amid an admin call or a transaction.
 
-**What is left:** If KafkaJS has its own `clientId`, a reset amid an admin call or a transaction's request can end the application with an uncaught RangeError. Consumers' commits are safe.
+**What is left:** If KafkaJS has its own `clientId`, and brokers see it at different addresses or the cluster version is below 13, a reset amid an admin call or a transaction's request can end the application with an uncaught RangeError.
 
 **Met:** in rare faults.
 
-**Test:** `an_admin_of_kafkajs_with_its_own_id_is_probed_with_a_whole_frame`.
+**Test:** `so_it_is_at_a_broker_that_sees_another_address`.
 
 **Found by:** an independent check of the fixes.
 
@@ -20,6 +20,7 @@ The stale byte shifts the next answer's length, and `processData` throws in a so
 **The fix.** KafkaJS passes over a whole frame whose correlation id it does not know, and logs "Response without match". That is now its probe. Such a frame would break another client's connection, so it takes more than
 [a gateway](../gateway.md) does: OffsetCommit in version 5, which was never the newest of a release of Kafka, or the default client id. The tests are the case of this name, which used to fail in some runs, and `kafkajs_is_probed_with_a_whole_frame_and_other_clients_with_a_byte`.
 
-**Why the rest stays.** Its admin calls and transactions have the versions of Sarama and of Java 2.0. Without any probe, a request that it has given up could undo a later one, which is worse than a crash.
+**The second fix.** KafkaJS begins with ApiVersions in version 2 and correlation id 0, and then Metadata in version 6. Java 2.0 does too, but drops that connection at once. From cluster version 13 the broker tells all others that client's address and id, and any connection of that name which does not greet gets the whole frame.
+The tests are `an_admin_of_kafkajs_with_its_own_id_is_probed_with_a_whole_frame`, which was expected to fail, and `so_it_is_at_every_broker_but_not_java_which_greets_each`.
 
-**A fix to try:** Have brokers tell each other the address and client id of whoever has written as only KafkaJS does.
+**What failed.** At first a commit in version 5 marked the name too, and seed 93 then sent the frame to another library of the same name. On reading, an urgent byte of TCP lost as well: no application sees it, unless some box on the way clears its flag.

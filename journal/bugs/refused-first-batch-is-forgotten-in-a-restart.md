@@ -1,14 +1,6 @@
 # refused-first-batch-is-forgotten-in-a-restart
 
-**Status:** open, no time. **Kind:** E.
-
-**Feature:** producing. **Title:** A producer whose first batch was refused for good cannot go on after its leader restarts.
-
-**What is left:** If the first batch of an idempotent aiokafka is refused for good, and the leader restarts before the next, its later writes to that partition fail with OUT_OF_ORDER_SEQUENCE_NUMBER. Make the producer anew.
-
-**Met:** in one fault.
-
-**Test:** `refused-first-batch-is-forgotten-in-a-restart`.
+**Status:** fixed. **Kind:** E.
 
 **Found by:** an independent check of 0.5.0, the second.
 
@@ -18,5 +10,8 @@ That breaks P100. The case holds on Kafka 4.4, and fails on 0.4.0.
 **The cause.** Only the connection that had the refusal remembers it (`has_lost_a_batch` in `api/src/data/gaps.rs`). On any other, a producer that the log does not know must begin at sequence 0, unless the topic's name was used before.
 By the code a move of the leader, or a connection that closes while idle, does the same.
 
-**A fix to try.** Let any producer that the log does not know begin with the batch that it shows to be its earliest, and ask for no reason (`may_never_fill`).
-That would also mend the first form of [quiet-producer-dies-at-a-new-replica](quiet-producer-dies-at-a-new-replica.md).
+**The fix.** A producer that the log does not know may begin with the batch that has been its earliest for 10 s, whatever the reason. It used to get OUT_OF_ORDER_SEQUENCE_NUMBER just then. Kafka takes such a batch at once.
+
+**The tests.** The case, and `a_producer_that_the_log_does_not_know_begins_midway_once_it_has_long_sent_nothing_earlier`.
+
+**The cost.** That write waits for 10 s.

@@ -1,14 +1,6 @@
 # renamed-sarama-passes-for-kafkajs
 
-**Status:** open, tried. **Kind:** B.
-
-**Feature:** transactions. **Title:** With a second fault, a late request of Sarama can still count.
-
-**What is left:** A late write of Sarama can be committed with its next transaction, if the partition's leader then changes before that writes there. Without its handshake and under a client id of its own, a late end through a proxy also counts while it has no connection to its coordinator. Make a new producer after a time-out.
-
-**Met:** in rare faults.
-
-**Test:** `a_watched_producer_cannot_go_on_at_another_leader`, `a_late_end_in_the_version_of_kafkajs_does_nothing_though_its_producer_has_no_connection`.
+**Status:** fixed. **Kind:** B.
 
 **Found by:** the fix of [saramas-aborted-write-is-committed](saramas-aborted-write-is-committed.md). It was not shown on real processes.
 
@@ -16,4 +8,9 @@
 
 **What failed.** Commit 0df3700cb refused more. That [failed most transactions of Sarama 1.45 after an abort](older-sarama-fails-its-transaction-after-an-abort.md), [lost records of KafkaJS](kafkajs-with-saramas-time-out-commits-a-part.md), and [failed its commits](kafkajs-cannot-commit-after-its-second-reconnection.md).
 
-**A fix to try.** Have a new leader watch too, once KafkaJS can be told from Sarama. It would fail Sarama's transaction after an abort at each change of leader.
+**The fix.** From cluster version 13 KafkaJS is known by facts: its transactions' writes come through tunnels, and brokers [tell each other its name](probe-ends-consumers-of-kafkajs.md). Any other client must repeat such an end.
+And a new leader watches the transaction that follows an abort, as if its first batch had come over another connection.
+
+**The tests.** `a_watched_producer_cannot_go_on_at_another_leader` and `a_late_end_in_the_version_of_kafkajs_does_nothing_though_its_producer_has_no_connection`, which were expected to fail until then.
+
+**The cost.** A transaction of Sarama, or of franz-go in the explicit flow, fails if it follows an abort and one of its leaders moves. KafkaJS with its own client id behind NAT can fail the commit that is a new connection's first request.

@@ -4,11 +4,11 @@
 
 **Feature:** transactions. **Title:** Offsets that KafkaJS gave up twice can count.
 
-**What is left:** If KafkaJS gives up the same offsets twice, and both arrive in its next transaction, they count if that one's coordinator moves too, or if it sends two sets of offsets at once. Make a new producer after a time-out.
+**What is left:** If KafkaJS gives up the same offsets twice, and both arrive in its next transaction, they count if that one adds offsets twice. Make a new producer after a time-out.
 
 **Met:** in rare faults.
 
-**Test:** `offsets_that_kafkajs_gave_up_twice_give_way_at_a_new_coordinator_too`.
+**Test:** `offsets_that_kafkajs_gave_up_twice_give_way_to_two_sets_of_its_own`.
 
 **Found by:** reading the fix of [aborted-offsets-count-over-an-open-socket](aborted-offsets-count-over-an-open-socket.md).
 
@@ -22,4 +22,7 @@
 
 **What was not built.** Closing the connection. KafkaJS then aborts over a new one, which is again older than an abort, so it might never commit offsets again.
 
-**A fix to try:** Keep the count in the id's record, and as many sets as there were additions.
+**The second fix.** A coordinator that did not see the transaction begin says so in its permit. A set that would leave others standing then gets INVALID_TXN_STATE, and KafkaJS aborts (`after_offsets_that_kafkajs_gave_up_twice_a_new_coordinator_has_it_abort`).
+That also fails a sound transaction with two sets, if it follows an abort and its coordinator moves between them.
+
+**A fix to try:** Keep as many sets as there were additions, and refuse one more.

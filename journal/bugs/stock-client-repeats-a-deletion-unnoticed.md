@@ -1,16 +1,14 @@
 # stock-client-repeats-a-deletion-unnoticed
 
-**Status:** open, no time. **Kind:** A.
+**Status:** partly fixed. **Kind:** A.
 
 **Feature:** admin. **Title:** A repeated deletion takes a new topic of that name.
 
-**What is left:** A stock admin client that loses an answer repeats its request, so one call can also delete a new topic of the same name. Delete topics by their ids, and records by their offsets.
+**What is left:** If a proxy takes the answer to a deletion of franz-go, or the broker restarts, the client's repeat can also delete a new topic of the same name. So can any repeated deletion of groups or of all records. Delete topics by their ids, and records by their offsets.
 
 **Met:** in rare faults.
 
-**Test:** `stock-client-repeats-a-deletion-unnoticed`.
-
-**On Kafka:** `stock-client-repeats-a-deletion-unnoticed` deletes the new topic there too. `deletion-by-id-spares-a-new-topic` shows the remedy.
+**Test:** `so_is_that_of_franz_go_after_a_proxy_has_taken_the_answer`.
 
 **Two histories:** A proxy takes the answer to a deletion and fails, and the client repeats it over a new connection. Or a tool reads its answer, exits, and is run again for the next topic of that name. The packets are the same.
 
@@ -21,7 +19,7 @@
 **The cause.** A broker takes an answer for read if its connection closes just after it. It also forgets what it has noted when it restarts.
 A repeat of DeleteGroups, of DeleteRecords up to the end, or of a change of configs is obeyed too, as in Kafka.
 
-**Why it stays.** A tool that deletes a topic and exits, and is run again for the next topic of that name, sends the broker the same packets. The guard that was built [already refuses some innocent clients](answered-deletion-bars-the-next.md).
-To cover this too, it would have to refuse every second deletion of a name.
+**The second fix.** The packets are not the same with Java. Its correlation ids count on across connections, so a repeat's connection begins above the first request, and a second run of a tool does not. Such a repeat is now refused. Librdkafka repeats no deletion.
+The case of this name failed before, and `javas_repeat_of_a_deletion_is_told_from_a_second_run_of_a_tool_by_its_correlation_ids` has both histories.
 
-**Why it is open again.** 0.5.0 called this a limit. An independent check of 0.5.0 found that no attempt shows it: where two histories look the same, a broker can still refuse, wait or keep the data. If a name is deleted twice within minutes, set the second topic's logs aside, with an alarm.
+**Why the rest stays.** franz-go numbers each connection from zero. To refuse it would fail every second run of a test that makes and deletes its topic. To set the second topic's logs aside was not tried.

@@ -250,7 +250,7 @@ def timed_out_retention_after_a_list_undoes_a_later_one(cluster):
     return retentions_time_out(cluster, [2 * 10**9], lambda admin: admin.list_consumer_groups().result(20))
 
 
-@case(fails="has replaced the confirmed one, and 100 of 100 records are left")
+@case
 def first_timed_out_retention_undoes_a_later_one(cluster):
     """The same, but the client had only asked each broker for an offset."""
 

@@ -39,7 +39,7 @@ def create_says_it_exists(cluster):
     return creating.returncode and "may have taken effect" not in said and f"it made the topic, and said '{said}'"
 
 
-@case(fails="the second deletion fails")
+@case
 def answered_deletion_bars_the_next(cluster):
     """With no fault, an admin client of librdkafka deletes a topic, gets its answer, and stays idle. Half a minute later another
     deletes a new topic of that name. In the control the first has ended."""
@@ -74,7 +74,7 @@ def franz_go_deletes_two_topics(cluster):
     return repeats_a_deletion(cluster, ADMIN_PROGRAMS["franz-go"], closes=False)
 
 
-@case(fails="acknowledged records are gone")
+@case
 def stock_client_repeats_a_deletion_unnoticed(cluster):
     """The same with Java, but a proxy takes the answer, and closes both its connections at once."""
     return repeats_a_deletion(cluster, ADMIN_PROGRAMS["Java"], closes=True)

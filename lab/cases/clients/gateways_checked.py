@@ -55,7 +55,7 @@ def names_with_gateway(broker, topic="t"):
     return [it for it in names if shown_leader(2, topic, it) == broker] or names
 
 
-@case(fails="reads nothing")
+@case
 def fetch_session_stands_at_its_gateway(cluster):
     """P59, P16. A consumer for Kafka 2.0 has its leader as its gateway, and the leader moves. The control has another gateway."""
     cluster.grow(3)
@@ -95,7 +95,7 @@ def delivered_twice(seen, members):
     return twice and f"{twice} of {len(seen)} records were delivered twice, with no rebalance between"
 
 
-@case(fails="delivered twice", flaky=True)
+@case
 def gateway_follows_the_clients_address(cluster):
     """P59. Each broker sees KafkaJS at another address, as behind NAT or proxies. Nothing fails. In the control all see one."""
     cluster.segment(3)
@@ -109,7 +109,7 @@ def gateway_follows_the_clients_address(cluster):
     return delivered_twice(seen(), 12)
 
 
-@case(fails="delivered twice", flaky=True)
+@case
 def demoted_gateway_delivers_a_record_twice(cluster):
     """P16, P59. The link between a gateway and one other broker is cut for 25 s, but not in the control."""
     cluster.segment(3)
@@ -123,7 +123,7 @@ def demoted_gateway_delivers_a_record_twice(cluster):
     return delivered_twice(seen(), len(names))
 
 
-@case(fails="records waited")
+@case
 def cold_partition_holds_up_a_gateways_fetch(cluster):
     """N6. KafkaJS reads a live topic, and one of another leader from a store that takes 6 s. The control's store is quick."""
     store = S3(cluster)
@@ -155,7 +155,7 @@ def burst(cluster, acks, count):
     return failed, Counter(cluster.read("t")[1:])
 
 
-@case(fails="records are not stored")
+@case
 def gateway_drops_a_burst_without_acks(cluster):
     """P4, P62. Nothing fails. KafkaJS makes 20,000 small sends at once with acks=0, and stays connected."""
     failed, stored = burst(cluster, 0, 20_000)
@@ -163,7 +163,7 @@ def gateway_drops_a_burst_without_acks(cluster):
     return len(stored) < 20_000 and f"{20_000 - len(stored)} of 20000 records are not stored"
 
 
-@case(fails="records are stored twice")
+@case
 def gateway_times_a_burst_out(cluster):
     """P59, P62. The same with KafkaJS's default, which awaits each answer."""
     failed, stored = burst(cluster, -1, 20_000)

@@ -125,7 +125,7 @@ def second_send_hangs_at_a_former_gateway(cluster):
     return len(stored) > 3 and f"a record is stored twice: {stored}"
 
 
-@case(fails="the send was confirmed, and its record is stored 2 times")
+@case
 def keyless_record_is_stored_again_in_another_partition(cluster):
     """P12. An idempotent KafkaJS sends one record without a key, and the answer is lost. In the control it has a key."""
     proxy = Proxy(cluster)

@@ -292,7 +292,7 @@ def concurrent_kafkajs_stores_twice(cluster):
     return twice and f"{len(twice)} of {len(confirmed)} confirmed records are stored twice"
 
 
-@case(fails="every send to the partition fails")
+@case
 def concurrent_kafkajs_is_refused_for_good(cluster):
     """P15. A leader has stored a send of three records, whose answer is lost, and the client's usual gateway returns. A second
     send reaches that before the first one's connection is reset. In the control there is no second send."""

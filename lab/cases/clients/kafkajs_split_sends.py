@@ -432,10 +432,10 @@ def kafkajs_is_named_in_the_log(cluster):
     return named != ["pings", "bills"] and f"the log names {named}"
 
 
-STRADDLING_SENDER = """const [seed, slow, clientId] = process.argv.slice(1), net = require('net')
+STRADDLING_SENDER = """const [seed, slow, clientId, ms = 5000] = process.argv.slice(1), net = require('net')
 const socketFactory = ({ host, port, onConnect }) => {
   const socket = new net.Socket().on('connect', onConnect)
-  return setTimeout(() => socket.connect({ host, port }), host == slow ? 5000 : 0), socket
+  return setTimeout(() => socket.connect({ host, port }), host == slow ? +ms : 0), socket
 }
 const options = { brokers: [seed], clientId, socketFactory, connectionTimeout: 9000, logLevel: 0 }
 const producer = new (require('kafkajs').Kafka)(options).producer({ metadataMaxAge: 500 })
@@ -463,18 +463,28 @@ def send_to_two_topics_straddles_two_gateways(cluster):
     return not cluster.read("t") and "the call was confirmed, and t has no record"
 
 
-@case(fails="the call was confirmed, and t has no record")
-def send_straddles_a_gateway_that_returns(cluster):
-    """P2. The same, but the gateway changes because the client's usual one is back."""
+def straddles_a_return(cluster, connects_ms):
     proxy = Proxy(cluster)
     lay_out(cluster, "t", [1, 2, 3]), lay_out(cluster, "other", [1, 2, 3])
     usual = names_shown(2, DOOR)
     cluster.stop(2)
     name = next(it for it in names_shown(1, DOOR) if it in usual)
     proxy.faults[name] = once(PRODUCE, 1, lambda: time.sleep(0.5) or FAULT and LOSE_REQUEST)
-    line = ["node", "-e", STRADDLING_SENDER, f"{host(3)}:{DOOR}", host(1), name]
+    line = ["node", "-e", STRADDLING_SENDER, f"{host(3)}:{DOOR}", host(1), name, str(connects_ms)]
     sender = subprocess.Popen(line, env=os.environ | NODE, text=True, stdout=subprocess.PIPE)
     assert sender.stdout.readline() == "sending\n"
     time.sleep(0.5), cluster.start(2)
     assert sender.stdout.readline() == "ok\n"
     return not cluster.read("t") and "the call was confirmed, and t has no record"
+
+
+@case
+def send_straddles_a_gateway_that_returns(cluster):
+    """P2. The same, but the gateway changes because the client's usual one is back."""
+    return straddles_a_return(cluster, 5000)
+
+
+@case(fails="the call was confirmed, and t has no record")
+def slow_connection_straddles_a_gateway_that_returns(cluster):
+    """P2. The same, but the connection takes 4 s more after the second send, where it took one."""
+    return straddles_a_return(cluster, 8000)

@@ -1,5 +1,6 @@
 """Commits and deletions of offsets that arrive after their client has given up."""
 
+import resource
 import fcntl
 import os
 import struct
@@ -164,8 +165,9 @@ def commit_arrives_late(cluster):
     return undone and f"{undone} of 10 confirmed commits were undone by an earlier one"
 
 
-def commit_times_out(cluster, is_first, closes=not FAULT):
+def commit_times_out(cluster, is_first, closes=not FAULT, before=list, seconds=2):
     cluster.segment(3), cluster.grow(3), cluster.create("t")
+    _kept = before()
     assert put(cluster, "t", batch(b"k", b"v", 100))
     commit(servers(cluster), 1)
     admin = AdminClient(servers(cluster))
@@ -175,7 +177,7 @@ def commit_times_out(cluster, is_first, closes=not FAULT):
     else:
         admin.alter_consumer_group_offsets(to(5))["g"].result(20)
     lose_open_connections(cluster, ask(1, 10, 0, string("g")).take("hi")[1])
-    assert admin.alter_consumer_group_offsets(to(90), request_timeout=2)["g"].exception(20), "it did not time out"
+    assert admin.alter_consumer_group_offsets(to(90), request_timeout=seconds)["g"].exception(20), "no time-out"
     if closes:
         del admin
     commit(servers(cluster), 10), cluster.mend(), time.sleep(15)
@@ -199,13 +201,30 @@ def first_timed_out_commit_undoes_a_later_one(cluster):
     return unless_at(commit_times_out(cluster, is_first=True), 10)
 
 
+def crowd():
+    """As many connections of librdkafka to each broker as it watches: those that have made an admin request, and others."""
+    greeting = b"\0\x0blibrdkafka\x01\0"
+    links = [(connect(broker), it < 260) for broker in (1, 2, 3) for it in range(520)]
+    for link, is_admin in links:
+        call(link, frame(18, 3, greeting))
+        is_admin and call(link, frame(16, 0, b""))
+    return links
+
+
+@case
+def idle_librdkafka_undoes_a_later_commit(cluster):
+    """The same with a time-out of 5 s, for a client whose connections no broker watches, as after ten minutes."""
+    resource.setrlimit(resource.RLIMIT_NOFILE, (4096, 4096))
+    return unless_at(commit_times_out(cluster, is_first=False, before=crowd, seconds=5), 10)
+
+
 @case
 def timed_out_commit_of_a_closed_client_undoes_nothing(cluster):
     """The same, but the application closes its client after the time-out."""
     return unless_at(commit_times_out(cluster, is_first=True, closes=True), 10)
 
 
-@case(fails="the offset is 20, not 30")
+@case
 def commit_is_held_at_a_proxy(cluster):
     """A consumer's commit of 20 is held. It times out and connects again, and 30 is confirmed. The proxy then passes the
     first on, which counts. In the control the proxy never does."""

@@ -77,7 +77,7 @@ def after_a_large_record(failures):
     return any(later) and f"{sum(later)} of 1200 later sends failed: {later}"
 
 
-@case(fails="later sends failed")
+@case
 def kafkajs_that_outlived_its_topic_fails_send_after_send(cluster):
     """P100, P59. No fault. Idempotent producers go on in a topic that was made again, and later each has a record refused as too large.
 
@@ -91,7 +91,7 @@ def kafkajs_that_outlived_its_topic_fails_send_after_send(cluster):
     return after_a_large_record(failures)
 
 
-@case(fails="later sends failed")
+@case
 def once_forgotten_kafkajs_fails_send_after_send(cluster):
     """P59. The same with one such record, some time after a silence of 50 hours. In the control it is 20 hours."""
     with_both_clocks(cluster)
@@ -101,7 +101,7 @@ def once_forgotten_kafkajs_fails_send_after_send(cluster):
     return after_a_large_record(failures)
 
 
-@case(fails="writes failed", needs="JARS_OF_KAFKA_2_0")
+@case(needs="JARS_OF_KAFKA_2_0")
 def gateways_repeat_passes_for_the_producers(cluster):
     """P15. Java's idempotent producer of Kafka 2.0.1 is silent for 50 hours, and writes again while its gateway is paused for 10 s.
 

@@ -131,7 +131,7 @@ def quiet_producer_of_java_fails_in_a_failover(cluster):
     return "; ".join(it[:90] for it in outcomes if not it.endswith(" null"))
 
 
-@case(fails="OutOfOrderSequenceNumber")
+@case
 def refused_first_batch_is_forgotten_in_a_restart(cluster):
     """P100. The first record of an idempotent aiokafka is too large. The leader restarts, and a small one follows.
 

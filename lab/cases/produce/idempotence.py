@@ -6,9 +6,10 @@ import threading
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from unittest import mock
 
-from confluent_kafka import Producer
+from confluent_kafka import KafkaException, Producer
 from shoal_rig.client import call
 from shoal_rig.codec import about, batch, batch_of
 from shoal_rig.shell import sh, until
@@ -46,7 +47,9 @@ def times_stored(cluster, settings):
     FAULT and cluster.stop(3)
     producer.produce("stopped", b"late"), time.sleep(14)
     sh(f"nft 'table ip cases {{ chain in {{ type filter hook input priority 0; ip saddr {host(1)} drop; }}; }}'")
-    producer.produce("t", b"once"), time.sleep(11), sh("nft flush ruleset"), producer.flush(20)
+    producer.produce("t", b"once"), time.sleep(11), sh("nft flush ruleset")
+    with suppress(KafkaException):  # With the gapless guarantee a refusal is fatal.
+        producer.flush(20)
     return cluster.read("t").count("once")
 
 
@@ -54,21 +57,21 @@ def unless_stored(times, due):
     return times != due and f"a record that was sent once is stored {times} times, not {due}"
 
 
-@case(ci=True, fails="is stored 2 times")
+@case(ci=True)
 def stored_again_in_a_new_epoch(cluster):
-    """The other record times out, so librdkafka takes a new epoch, and the first is stored twice."""
+    """The other record times out, so librdkafka takes a new epoch, and sends the first again."""
     return unless_stored(times_stored(cluster, {}), 1)
 
 
-@case(fails="is stored 2 times")
+@case
 def stored_again_in_spite_of_the_gapless_guarantee(cluster):
-    """`enable.gapless.guarantee` does not avoid it."""
+    """The same with `enable.gapless.guarantee`."""
     return unless_stored(times_stored(cluster, {"enable.gapless.guarantee": True}), 1)
 
 
 @case
 def stored_once_without_a_delivery_time_out(cluster):
-    """`message.timeout.ms=0` avoids it."""
+    """With `message.timeout.ms=0` it takes no new epoch."""
     return unless_stored(times_stored(cluster, {"message.timeout.ms": 0}), 1)
 
 

@@ -27,7 +27,7 @@ producer.connect().then(async () => {
 })"""
 
 
-@case(fails="UNKNOWN_PRODUCER_ID")
+@case
 def slow_transaction_of_kafkajs_never_commits(cluster):
     """P59. No fault. After one abort, KafkaJS writes twice in a transaction, 125 s apart and well within its time-out.
     If that fails, it aborts and tries again. In the control the first transaction is committed."""

@@ -421,6 +421,17 @@ fn so_it_is_at_every_broker_but_not_java_which_greets_each() {
     assert!(!is_probed_as_kafkajs(&mut cluster, java));
 }
 
+#[test]
+#[should_panic(expected = "a reset would leave it a torn answer")]
+fn so_it_is_at_a_broker_that_sees_another_address() {
+    let mut cluster = Cluster::new(1).upgraded();
+    let seed = cluster.connect(0);
+    cluster.call(seed, 2, &ApiVersionsRequest::default());
+    leaders(&mut cluster, seed, 6);
+    let translated = cluster.connect_from(1, origin(9, false));
+    assert!(is_probed_as_kafkajs(&mut cluster, translated), "a reset would leave it a torn answer");
+}
+
 /// A connection to broker 0 of a client whose gateway is broker 2, with its number.
 fn client_of_broker_2(cluster: &mut Cluster) -> (Client, u8) {
     let of_number = |number| {
@@ -483,6 +494,19 @@ fn a_consumer_is_hung_up_on_once_at_its_new_gateway_if_the_old_one_still_serves(
     assert_eq!(gateway_after(&mut cluster, seed, Some(BrokerState::Serving)).0, 2);
     let anew = connect_as(&mut cluster, 2, number);
     assert_eq!([old, anew].map(|it| is_served(&mut cluster, it)), [false, true]);
+}
+
+#[test]
+#[should_panic(expected = "it fetches from both")]
+fn so_it_is_however_seldom_it_renews_its_metadata() {
+    let mut cluster = linked(Cluster::new(1).upgraded());
+    let (seed, number) = client_of_broker_2(&mut cluster);
+    gateway_after(&mut cluster, seed, Some(BrokerState::Full));
+    cluster.wait(400_000);
+    assert_eq!(gateway_after(&mut cluster, seed, Some(BrokerState::Serving)).0, 2);
+    let first = connect_as(&mut cluster, 2, number);
+    cluster.send(first, 11, &fetch(&[(0, 0)]));
+    assert!(cluster.closed.contains(&first.id), "it fetches from both");
 }
 
 /// The error for one record of producer 7 for one partition, over a connection that was shown its gateway.
