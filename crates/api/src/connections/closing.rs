@@ -72,6 +72,8 @@ impl Reason {
             LoginUndecided | RightsUnconfirmed | StaleMetadata | CutOff | CutOffAtStart | Misrouted
             | LateRequest | ProducerMoved | CoordinatorLost | SplitSend | ErrorOverlooked
             | BrokerOverlooked | AuditLogFull | LeaderHungUp => true,
+            // KafkaJS drops a broker only after an orderly close.
+            GatewayChanged => false,
             Gone
             | NotLoggedIn
             | LoginFailed
