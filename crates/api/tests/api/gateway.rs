@@ -4,7 +4,9 @@ use shoal_api::{Origin, Request};
 use shoal_base::{NewBatch, Sequence};
 use shoal_kafka_codec::ErrorCode;
 use shoal_kafka_codec::messages::*;
-use shoal_metadata::{Admin, Done, EntityName, Operation, QuotaEntity, Record, ResourceKind};
+use shoal_metadata::{
+    Admin, BrokerHealth, BrokerState, Done, EntityName, Operation, QuotaEntity, Record, ResourceKind,
+};
 use shoal_records::Codec;
 
 use crate::cluster::{Client, Cluster, TOPIC, frame_from, partition};
@@ -27,9 +29,33 @@ fn spread(mut cluster: Cluster) -> Cluster {
     cluster
 }
 
+/// Only brokers that share a partition hear each other here.
+fn linked(mut cluster: Cluster) -> Cluster {
+    let (id, uuid) = (cluster.image.next_topic_id(), uuid::Uuid::from_u128(6));
+    let partitions =
+        [[2, 0, 1], [1, 2, 0]].map(|it| shoal_metadata::Partition::new(it.map(shoal_base::BrokerId)));
+    cluster.commit([
+        Record::TopicCreated { id, uuid, name: "other".into() },
+        Record::PartitionsAdded(id, partitions.into()),
+    ]);
+    cluster.wait(200);
+    cluster
+}
+
+fn metadata() -> MetadataRequest {
+    of(|it: &mut MetadataRequest| add(it.topics.insert(Vec::new())).name = Some(topic()))
+}
+
 fn leaders(cluster: &mut Cluster, client: Client, version: i16) -> Vec<i32> {
-    let request = of(|it: &mut MetadataRequest| add(it.topics.insert(Vec::new())).name = Some(topic()));
-    cluster.call(client, version, &request).topics[0].partitions.iter().map(|it| it.leader_id.0).collect()
+    cluster.call(client, version, &metadata()).topics[0].partitions.iter().map(|it| it.leader_id.0).collect()
+}
+
+/// A connection whose first request had the client id of this number. Each broker sees it at another address.
+fn connect_as(cluster: &mut Cluster, broker: usize, number: u8) -> Client {
+    let client = cluster.connect_from(broker, origin(broker as _, false));
+    cluster.send_as(client, (format!("c{number}").leak(), 1), 0, &ListGroupsRequest::default());
+    cluster.frame(client).unwrap();
+    client
 }
 
 /// As KafkaJS would, to each of these partitions.
@@ -54,9 +80,9 @@ fn every_broker_shows_kafkajs_the_same_one_leader_and_other_clients_the_true_one
     assert_eq!(leaders(&mut cluster, client, 6), [0, 1], "brokers of an earlier release pass nothing on");
 
     let mut cluster = cluster.upgraded();
-    let mut shown_to = |host| {
+    let mut shown_to = |number| {
         let shown = [0, 1, 2].map(|broker| {
-            let client = cluster.connect_from(broker, origin(host, false));
+            let client = connect_as(&mut cluster, broker, number);
             leaders(&mut cluster, client, 6)
         });
         assert!(shown.iter().flatten().all(|&it| it == shown[0][0]), "{shown:?}");
@@ -73,7 +99,7 @@ fn every_broker_shows_kafkajs_the_same_one_leader_and_other_clients_the_true_one
 #[test]
 fn a_clients_gateway_stays_wherever_the_leaders_move() {
     let mut cluster = spread(Cluster::new(2).upgraded());
-    let clients = Vec::from_iter((0..32).map(|host| cluster.connect_from(0, origin(host, false))));
+    let clients = Vec::from_iter((0..32).map(|number| connect_as(&mut cluster, 0, number)));
     let shown = |cluster: &mut Cluster| Vec::from_iter(clients.iter().map(|&it| leaders(cluster, it, 6)));
     let before = shown(&mut cluster);
     for (index, leader) in [(0, 2), (1, 2), (1, 0)] {
@@ -111,7 +137,7 @@ fn a_write_with_the_bytes_of_an_old_kafka_python_is_not_passed_on() {
 
 #[test]
 fn a_client_that_is_taken_for_kafkajs_is_served_in_its_own_versions() {
-    let mut cluster = spread(Cluster::new(2).upgraded());
+    let mut cluster = linked(spread(Cluster::new(2).upgraded()));
     let client = cluster.connect(0);
     let gateway = leaders(&mut cluster, client, 6)[0];
     let (client, index) = (cluster.connect(gateway as usize), i32::from(gateway == 0));
@@ -361,14 +387,258 @@ fn kafkajs_is_probed_with_a_whole_frame_and_other_clients_with_a_byte() {
     }
 }
 
+/// Whether a deletion of topics is probed with a whole frame.
+fn is_probed_as_kafkajs(cluster: &mut Cluster, client: Client) -> bool {
+    cluster.wait(2000);
+    (cluster.first_bytes, cluster.whole_probes) = (0, 0);
+    cluster.send(client, 1, &of(|it: &mut DeleteTopicsRequest| it.topic_names.push(topic())));
+    assert_eq!(cluster.first_bytes + cluster.whole_probes, 1);
+    cluster.whole_probes == 1
+}
+
 #[test]
-#[should_panic(expected = "a reset would leave it a torn answer")]
 fn an_admin_of_kafkajs_with_its_own_id_is_probed_with_a_whole_frame() {
     let mut cluster = Cluster::new(1);
     let client = cluster.connect(0);
     cluster.call(client, 2, &ApiVersionsRequest::default());
     leaders(&mut cluster, client, 6);
-    cluster.wait(2000);
-    cluster.send(client, 1, &of(|it: &mut DeleteTopicsRequest| it.topic_names.push(topic())));
-    assert!(cluster.first_bytes == 0, "a reset would leave it a torn answer");
+    assert!(is_probed_as_kafkajs(&mut cluster, client), "a reset would leave it a torn answer");
+}
+
+#[test]
+fn so_it_is_at_every_broker_but_not_java_which_greets_each() {
+    let mut cluster = Cluster::new(1).upgraded();
+    let seed = cluster.connect(0);
+    cluster.call(seed, 2, &ApiVersionsRequest::default());
+    leaders(&mut cluster, seed, 6);
+    let (same, another) = (cluster.connect(1), cluster.connect_from(1, origin(9, false)));
+    assert_eq!([same, another].map(|it| is_probed_as_kafkajs(&mut cluster, it)), [true, false]);
+
+    let java = cluster.connect(1);
+    cluster.send_as(java, ("", 2), 2, &ApiVersionsRequest::default());
+    cluster.frame(java).unwrap();
+    leaders(&mut cluster, java, 6);
+    assert!(!is_probed_as_kafkajs(&mut cluster, java));
+}
+
+#[test]
+#[should_panic(expected = "a reset would leave it a torn answer")]
+fn so_it_is_at_a_broker_that_sees_another_address() {
+    let mut cluster = Cluster::new(1).upgraded();
+    let seed = cluster.connect(0);
+    cluster.call(seed, 2, &ApiVersionsRequest::default());
+    leaders(&mut cluster, seed, 6);
+    let translated = cluster.connect_from(1, origin(9, false));
+    assert!(is_probed_as_kafkajs(&mut cluster, translated), "a reset would leave it a torn answer");
+}
+
+/// A connection to broker 0 of a client whose gateway is broker 2, with its number.
+fn client_of_broker_2(cluster: &mut Cluster) -> (Client, u8) {
+    let of_number = |number| {
+        let client = connect_as(cluster, 0, number);
+        (leaders(cluster, client, 6)[0] == 2).then_some((client, number))
+    };
+    (0..32).find_map(of_number).unwrap()
+}
+
+/// Puts broker 2 in a state. Gives the client's gateway then, and whether that answer was held back for over a second.
+fn gateway_after(cluster: &mut Cluster, client: Client, state: Option<BrokerState>) -> (usize, bool) {
+    let (id, health) =
+        (shoal_base::BrokerId(2), cluster.image.broker(shoal_base::BrokerId(2)).unwrap().health.clone());
+    let changed = |broker_state| Record::HealthChanged(id, Box::new(BrokerHealth { broker_state, ..health }));
+    cluster.commit(state.map(changed));
+    cluster.wait(100);
+    cluster.send(client, 6, &metadata());
+    cluster.wait(1100);
+    let early = cluster.receive::<MetadataRequest>(client, 6);
+    cluster.wait(500);
+    let is_held = early.is_none();
+    let answer = early.or_else(|| cluster.receive::<MetadataRequest>(client, 6)).unwrap();
+    (answer.topics[0].partitions[0].leader_id.0 as usize, is_held)
+}
+
+#[test]
+fn the_answer_that_takes_a_client_from_a_gateway_that_serves_waits_for_its_calls_to_connect() {
+    let mut cluster = Cluster::new(1).upgraded();
+    let (client, number) = client_of_broker_2(&mut cluster);
+    let (stand_in, is_held) = gateway_after(&mut cluster, client, Some(BrokerState::Fenced));
+    assert!(stand_in != 2 && !is_held, "a failover waits");
+    assert_eq!(gateway_after(&mut cluster, client, Some(BrokerState::Serving)), (2, true));
+    assert_eq!(gateway_after(&mut cluster, client, None), (2, false));
+    let [other, first] = [(); 2].map(|()| connect_as(&mut cluster, 1, number));
+    cluster.call(first, 2, &ApiVersionsRequest::default());
+    assert_eq!([other, first].map(|it| gateway_after(&mut cluster, it, None)), [(2, true), (2, false)]);
+}
+
+#[test]
+fn a_consumer_is_hung_up_on_once_at_its_new_gateway_if_the_old_one_still_serves() {
+    let mut cluster = linked(Cluster::new(1).upgraded());
+    cluster.write(0, &small());
+    let (seed, number) = client_of_broker_2(&mut cluster);
+    let is_served = |cluster: &mut Cluster, client: Client| {
+        cluster.send(client, 11, &fetch(&[(0, 0)]));
+        cluster.wait(400);
+        let is_served = cluster.frame(client).is_some();
+        assert_ne!(is_served, cluster.closed.contains(&client.id));
+        is_served
+    };
+    let old = connect_as(&mut cluster, 2, number);
+    assert!(is_served(&mut cluster, old));
+
+    let (stand_in, _) = gateway_after(&mut cluster, seed, Some(BrokerState::Full));
+    let [first, second] = [(); 2].map(|()| connect_as(&mut cluster, stand_in, number));
+    assert_eq!([first, second].map(|it| is_served(&mut cluster, it)), [false, true]);
+    gateway_after(&mut cluster, seed, None);
+    assert!(is_served(&mut cluster, second), "a slow consumer that stays is hung up on");
+
+    assert_eq!(gateway_after(&mut cluster, seed, Some(BrokerState::Serving)).0, 2);
+    let anew = connect_as(&mut cluster, 2, number);
+    assert_eq!([old, anew].map(|it| is_served(&mut cluster, it)), [false, true]);
+}
+
+#[test]
+#[should_panic(expected = "it fetches from both")]
+fn so_it_is_however_seldom_it_renews_its_metadata() {
+    let mut cluster = linked(Cluster::new(1).upgraded());
+    let (seed, number) = client_of_broker_2(&mut cluster);
+    gateway_after(&mut cluster, seed, Some(BrokerState::Full));
+    cluster.wait(400_000);
+    assert_eq!(gateway_after(&mut cluster, seed, Some(BrokerState::Serving)).0, 2);
+    let first = connect_as(&mut cluster, 2, number);
+    cluster.send(first, 11, &fetch(&[(0, 0)]));
+    assert!(cluster.closed.contains(&first.id), "it fetches from both");
+}
+
+/// The error for one record of producer 7 for one partition, over a connection that was shown its gateway.
+fn send_one(
+    cluster: &mut Cluster,
+    client: Client,
+    (index, first): (i32, i32),
+    key: Option<&[u8]>,
+    value: &[u8],
+) -> i16 {
+    let mut builder = shoal_records::BatchBuilder::default();
+    builder.push(1, key, Some(value));
+    let batch = builder.finish(Codec::None, Some(Sequence { producer: 7, epoch: 0, first, last: first }));
+    cluster.send(client, 7, &write(&[index], &batch).with_timeout_ms(30_000));
+    cluster.wait(2500);
+    answer(cluster, client).unwrap()[0].0
+}
+
+fn shown_a_gateway(cluster: &mut Cluster, broker: usize) -> Client {
+    let client = cluster.connect(broker);
+    leaders(cluster, client, 6);
+    client
+}
+
+#[test]
+fn a_retry_that_deals_its_record_to_another_partition_is_refused_until_it_is_a_true_one_or_fails() {
+    let (again, failed) = (ErrorCode::NotEnoughReplicas.code(), ErrorCode::UnknownServerError.code());
+    for (retries, errors) in [(&[1, 0][..], &[again, 0][..]), (&[1; 4], &[again, again, again, failed])] {
+        let mut cluster = spread(Cluster::new(2).upgraded());
+        let [lost, next] = [(); 2].map(|()| shown_a_gateway(&mut cluster, 0));
+        assert_eq!(send_one(&mut cluster, lost, (0, 0), None, b"v"), 0);
+        assert_eq!(
+            Vec::from_iter(retries.iter().map(|&it| send_one(&mut cluster, next, (it, 0), None, b"v"))),
+            errors
+        );
+        assert_eq!([0, 1].map(|index| end(&cluster, 0, index)), [1, 0]);
+        assert_eq!(send_one(&mut cluster, next, (1, 0), None, b"v"), 0, "it is a new send");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the record is stored twice")]
+fn so_it_is_at_another_gateway() {
+    let mut cluster = spread(Cluster::new(2).upgraded());
+    for (broker, index) in [(0, 0), (1, 1)] {
+        let client = shown_a_gateway(&mut cluster, broker);
+        send_one(&mut cluster, client, (index, 0), None, b"v");
+    }
+    assert!(end(&cluster, 0, 0) + end(&cluster, 0, 1) == 1, "the record is stored twice");
+}
+
+#[test]
+fn a_producer_that_has_lost_count_goes_on_after_half_a_minute_but_repeats_no_record() {
+    for first in [1, 9] {
+        let mut cluster = spread(Cluster::new(2).upgraded());
+        let (client, key) = (shown_a_gateway(&mut cluster, 0), Some(&b"k"[..]));
+        for number in 0..4 {
+            assert_eq!(send_one(&mut cluster, client, (1, number), key, &[number as u8]), 0);
+        }
+        assert!((0..12).all(|_| send_one(&mut cluster, client, (1, first), key, b"new") == TIMED_OUT));
+        cluster.wait(3000);
+        assert_ne!(send_one(&mut cluster, client, (1, first), key, &[0]), 0);
+        assert_eq!(send_one(&mut cluster, client, (1, first), key, b"new"), 0);
+        assert_eq!(send_one(&mut cluster, client, (1, first + 1), key, b"next"), 0);
+        assert_eq!(end(&cluster, 1, 1), 6);
+    }
+}
+
+#[test]
+fn a_client_that_may_use_a_gateway_has_no_session_which_a_move_would_strand() {
+    let mut cluster = Cluster::new(1);
+    cluster.write(0, &small());
+    let (client, opening) = (cluster.connect(0), fetch(&[(0, 0)]).with_session_epoch(0));
+    let session = cluster.call(client, 8, &opening).session_id;
+    assert_ne!(session, 0);
+    let mut cluster = cluster.upgraded();
+    let next = fetch(&[(0, 0)]).with_session_id(session).with_session_epoch(1);
+    assert_eq!(cluster.call(client, 8, &next).error_code, ErrorCode::FetchSessionIdNotFound.code());
+    assert_eq!(cluster.call(client, 8, &opening).session_id, 0);
+}
+
+#[test]
+fn a_burst_of_writes_waits_at_its_gateway_for_as_long_as_its_queue_moves() {
+    for acks in [0, -1] {
+        let mut cluster = spread(Cluster::new(2).upgraded());
+        let (client, request) = (cluster.connect(0), write(&[1], &small()).with_timeout_ms(30_000));
+        cluster.call(client, 7, &request);
+        let roomy = shoal_partitions::Balance { limit: 1 << 30, ..Default::default() };
+        cluster.brokers[1].api.update_balances(|all| *all = vec![(shoal_base::BrokerId(0), roomy)]);
+        cluster.silent = true;
+        (0..10_000).for_each(|_| cluster.send(client, 7, &request.clone().with_acks(acks)));
+        for _ in 0..500 {
+            cluster.wait(50);
+            cluster.deliver_once();
+        }
+        assert_eq!(end(&cluster, 1, 1), 10_001, "acks={acks}");
+    }
+}
+
+#[test]
+fn a_producer_that_began_midway_goes_on_after_a_send_that_failed_in_part() {
+    let mut cluster = spread(Cluster::new(2).upgraded());
+    let client = shown_a_gateway(&mut cluster, 0);
+    let mut send = |first: i32, count: i32, has_a_large_part: bool| {
+        let mut builder = shoal_records::BatchBuilder::default();
+        (0..count).for_each(|it| builder.push(1, Some(b"k"), Some(&[first as u8, count as u8, it as u8])));
+        let sequence = Sequence { producer: 7, epoch: 0, first, last: first + count - 1 };
+        let mut request = write(&[1], &builder.finish(Codec::None, Some(sequence))).with_timeout_ms(30_000);
+        let large = has_a_large_part.then(|| write(&[0], &batch(&[1], 2 << 20, Codec::None, Some(sequence))));
+        request.topic_data.extend(large.into_iter().flat_map(|it| it.topic_data));
+        cluster.send(client, 7, &request);
+        cluster.wait(2500);
+        answer(&mut cluster, client).unwrap()[0].0
+    };
+    assert!((0..6).any(|_| send(5, 1, false) == 0));
+    assert_eq!(send(6, 1, true), 0);
+    assert_eq!(
+        send(6, 2, false),
+        0,
+        "the client has taken that sequence back, since the other part has failed"
+    );
+}
+
+#[test]
+fn a_gateway_does_not_repeat_a_batch_of_kafka_2_0_that_leaves_a_gap() {
+    let mut cluster = spread(Cluster::new(2).upgraded());
+    let client = cluster.connect(0);
+    let second = batch(&[1], 5, Codec::None, Some(Sequence { producer: 7, epoch: 0, first: 1, last: 1 }));
+    cluster.send(client, 6, &produce(&[(1, &second)]).with_timeout_ms(30_000));
+    cluster.wait(200);
+    assert_eq!(
+        cluster.receive::<ProduceRequest>(client, 6).map(|it| outcomes(&it)),
+        Some(vec![(TIMED_OUT, -1)])
+    );
 }

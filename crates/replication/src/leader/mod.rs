@@ -168,6 +168,9 @@ impl Leader {
                     cx.log(self.id).check_batch(batch.header()) == SequenceCheck::Unknowable;
                 cx.refuse_once_confirmed(self.id, writer.waiter, Refusal::Unknowable { is_for_eviction })
             }
+            SequenceCheck::Renumbered => {
+                cx.refuse_once_confirmed(self.id, writer.waiter, Refusal::Renumbered)
+            }
             SequenceCheck::Reused => return Err(Refusal::ReusedSequence),
             SequenceCheck::OutsideTransaction => return Err(Refusal::OutsideTransaction),
             SequenceCheck::StaleEpoch => return Err(Refusal::StaleProducerEpoch),
