@@ -6,6 +6,7 @@ use shoal_base::BrokerId;
 /// Ids below this, as nearly all are, need no hash.
 const LOW_IDS: usize = 1 << 14;
 
+#[derive(Clone)]
 pub struct ByBroker<T> {
     low: Vec<Option<T>>,
     high: FxHashMap<BrokerId, Option<T>>,

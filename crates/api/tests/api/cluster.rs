@@ -467,7 +467,7 @@ impl Cluster {
         self.call(client, version, request)
     }
 
-    pub fn greet_as(&mut self, broker: usize, software: &'static str) -> Client {
+    pub fn greeted_by(&mut self, broker: usize, software: &'static str) -> Client {
         let client = self.connect(broker);
         self.call(client, 3, &ApiVersionsRequest::default().with_client_software_name(software.into()));
         client

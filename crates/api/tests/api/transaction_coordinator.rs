@@ -496,7 +496,7 @@ fn a_producer_that_commits_as_often_as_its_time_out_is_in_time() {
 fn librdkafka_gets_no_offset_beside_an_open_transactions_that_it_would_take_for_no_commit() {
     in_both_flows(|cluster, producer| {
         producer.commit_offset(cluster, 5).unwrap();
-        let client = cluster.greet_as(cluster.led_by(cluster.home_of_group()), "librdkafka");
+        let client = cluster.greeted_by(cluster.led_by(cluster.home_of_group()), "librdkafka");
         let found = cluster.call(client, 7, &stable_offsets()).topics.remove(0).partitions.remove(0);
         assert_eq!((outcome(found.error_code), found.committed_offset), (Err(UnstableOffsetCommit), -1000));
     });

@@ -342,7 +342,7 @@ fn librdkafka_is_told_to_ask_again_for_each_partition_when_its_coordinator_has_m
     let named = OffsetFetchRequestTopic::default().with_name(TopicName(TOPIC.into()));
     let request = fetch_all().with_topics(Some(vec![named.with_partition_indexes(vec![0])]));
     let mut told = |software, broker| {
-        let client = cluster.greet_as(broker, software);
+        let client = cluster.greeted_by(broker, software);
         let response = cluster.call(client, 7, &request);
         let partitions = response.topics.iter().flat_map(|topic| &topic.partitions);
         (response.error_code, Vec::from_iter(partitions.map(|it| (it.error_code, it.committed_offset))))
