@@ -3,7 +3,7 @@
 Each has a file that tells how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. A bug's kind is (A) lost data, (B) a wrong answer,
 (C) a crash or hang, (D) a security hole, or (E) another broken promise. What is left of each is under [Known issues](../../docs/known-issues.md).
 
-## Fixed (900)
+## Fixed (913)
 
 - **Lost data:** [a-seed-outvotes-a-survivor](a-seed-outvotes-a-survivor.md), [abandoned-request](abandoned-request.md),
   [another-kafka-brokers-retention-empties-the-copy](another-kafka-brokers-retention-empties-the-copy.md),
@@ -59,7 +59,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [forgotten-history-serves-leftovers](forgotten-history-serves-leftovers.md), [forgotten-retention-destroys-records](forgotten-retention-destroys-records.md),
   [franz-go-deletes-two-topics](franz-go-deletes-two-topics.md), [full-disks-tear-a-confirmed-commit](full-disks-tear-a-confirmed-commit.md),
   [full-follower-lets-retention-tear-a-transaction](full-follower-lets-retention-tear-a-transaction.md),
-  [given-up-change-behind-a-backlog](given-up-change-behind-a-backlog.md),
+  [gateway-drops-a-burst-without-acks](gateway-drops-a-burst-without-acks.md), [given-up-change-behind-a-backlog](given-up-change-behind-a-backlog.md),
   [given-up-deletion-beside-a-held-creation](given-up-deletion-beside-a-held-creation.md), [given-up-group-deletion](given-up-group-deletion.md),
   [given-up-reset-of-a-share-group-undoes-a-later-one](given-up-reset-of-a-share-group-undoes-a-later-one.md),
   [group-that-moves-without-a-mirror-loses-its-place](group-that-moves-without-a-mirror-loses-its-place.md), [healthy-from-the-past](healthy-from-the-past.md),
@@ -211,6 +211,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [deposed-leader-answers-a-session-with-no-news](deposed-leader-answers-a-session-with-no-news.md),
   [deposed-leader-describes-no-transaction](deposed-leader-describes-no-transaction.md), [deposed-leader-knows-no-epoch](deposed-leader-knows-no-epoch.md),
   [deposed-leader-takes-a-commit-back](deposed-leader-takes-a-commit-back.md), [deposed-leader-tells-an-old-end](deposed-leader-tells-an-old-end.md),
+  [deposed-leader-tells-idle-fetches-of-no-change](deposed-leader-tells-idle-fetches-of-no-change.md),
   [deposed-leader-tells-too-small-a-share-lag](deposed-leader-tells-too-small-a-share-lag.md),
   [drain-overlooks-set-aside-records](drain-overlooks-set-aside-records.md), [drained-too-soon](drained-too-soon.md),
   [drills-abort-hides-productions-commit](drills-abort-hides-productions-commit.md),
@@ -230,6 +231,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [force-understates-loss](force-understates-loss.md), [forced-leader-commits-an-aborted-record](forced-leader-commits-an-aborted-record.md),
   [forced-promotion-serves-half-a-transaction](forced-promotion-serves-half-a-transaction.md),
   [forced-tier-tells-a-wrong-end-of-the-sources-epoch](forced-tier-tells-a-wrong-end-of-the-sources-epoch.md),
+  [gateway-follows-the-clients-address](gateway-follows-the-clients-address.md),
   [gateway-page-passes-for-an-empty-store](gateway-page-passes-for-an-empty-store.md), [given-up-record-returns](given-up-record-returns.md),
   [given-up-transaction-state](given-up-transaction-state.md), [given-up-twin-is-served-for-a-lost-object](given-up-twin-is-served-for-a-lost-object.md),
   [greatest-time-gone](greatest-time-gone.md), [greatest-time-names-a-record-with-another-time](greatest-time-names-a-record-with-another-time.md),
@@ -237,6 +239,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [groups-vanish-while-moving](groups-vanish-while-moving.md), [growth-of-two-topics-is-called-invalid](growth-of-two-topics-is-called-invalid.md),
   [half-keyed-kafkajs-stores-twice](half-keyed-kafkajs-stores-twice.md), [healthy-while-no-write-is-taken](healthy-while-no-write-is-taken.md),
   [held-commit-drops-a-later-transactions-offsets](held-commit-drops-a-later-transactions-offsets.md), [hidden-topic-expels](hidden-topic-expels.md),
+  [idle-librdkafka-undoes-a-later-commit](idle-librdkafka-undoes-a-later-commit.md),
   [idle-share-group-skips-new-records](idle-share-group-skips-new-records.md),
   [init-beside-an-old-seed-ends-with-zero](init-beside-an-old-seed-ends-with-zero.md), [inquest-decides-on-a-guess](inquest-decides-on-a-guess.md),
   [joins-another-cluster](joins-another-cluster.md), [json-mangles-bytes](json-mangles-bytes.md),
@@ -269,6 +272,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [named-sarama-stores-twice](named-sarama-stores-twice.md),
   [new-coordinator-calls-an-open-transaction-committed](new-coordinator-calls-an-open-transaction-committed.md),
   [new-coordinator-lets-an-aborted-write-in](new-coordinator-lets-an-aborted-write-in.md), [new-disk-false-alarm](new-disk-false-alarm.md),
+  [new-epoch-stores-twice](new-epoch-stores-twice.md),
   [new-term-forgets-the-connection-that-kafkajs-has-left](new-term-forgets-the-connection-that-kafkajs-has-left.md),
   [new-topic-inherits-forgotten-offsets](new-topic-inherits-forgotten-offsets.md),
   [no-alert-fires-when-every-pod-is-gone](no-alert-fires-when-every-pod-is-gone.md), [no-such-group](no-such-group.md),
@@ -294,7 +298,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [records-that-are-written-again-lose-their-carriage-returns](records-that-are-written-again-lose-their-carriage-returns.md),
   [recreated-for-producer](recreated-for-producer.md), [redone-write-lets-an-aborted-one-in](redone-write-lets-an-aborted-one-in.md),
   [regrown-partition-inherits-a-commit](regrown-partition-inherits-a-commit.md), [removed-file-raises-alarm](removed-file-raises-alarm.md),
-  [reopened-topic-passes-for-copied](reopened-topic-passes-for-copied.md),
+  [renamed-sarama-passes-for-kafkajs](renamed-sarama-passes-for-kafkajs.md), [reopened-topic-passes-for-copied](reopened-topic-passes-for-copied.md),
   [repeated-forced-promotion-forgets-its-doubts](repeated-forced-promotion-forgets-its-doubts.md),
   [repeated-promotion-objects-to-an-old-deletion](repeated-promotion-objects-to-an-old-deletion.md),
   [replay-revives-aborted-records](replay-revives-aborted-records.md), [reset-at-a-late-coordinator-is-cut-back](reset-at-a-late-coordinator-is-cut-back.md),
@@ -339,6 +343,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [blocked-log](blocked-log.md), [busy-partition-hides-a-quiet-ones-end](busy-partition-hides-a-quiet-ones-end.md),
   [clean-stop-lists-no-brokers](clean-stop-lists-no-brokers.md), [colliding-producer-ids](colliding-producer-ids.md),
   [compaction-blocks-other-topics](compaction-blocks-other-topics.md), [compaction-of-large-keys](compaction-of-large-keys.md),
+  [concurrent-kafkajs-is-refused-for-good](concurrent-kafkajs-is-refused-for-good.md),
   [concurrent-kafkajs-never-recovers](concurrent-kafkajs-never-recovers.md), [consume-waits-for-ever](consume-waits-for-ever.md),
   [copy-of-a-compacted-topic-has-a-transaction-that-never-ends](copy-of-a-compacted-topic-has-a-transaction-that-never-ends.md),
   [corrupt-file-holds-scrub-and-start](corrupt-file-holds-scrub-and-start.md), [costly-start](costly-start.md),
@@ -353,7 +358,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [drain-of-a-live-broker-never-ends](drain-of-a-live-broker-never-ends.md), [drain-waits-for-ever](drain-waits-for-ever.md),
   [emptied-batch-makes-old-kafka-python-throw](emptied-batch-makes-old-kafka-python-throw.md),
   [explicit-franz-go-waits-after-each-abort](explicit-franz-go-waits-after-each-abort.md), [far-admin-row-times-out](far-admin-row-times-out.md),
-  [far-leaders-are-out-of-a-gateways-reach](far-leaders-are-out-of-a-gateways-reach.md), [few-files](few-files.md),
+  [far-leaders-are-out-of-a-gateways-reach](far-leaders-are-out-of-a-gateways-reach.md),
+  [fetch-session-stands-at-its-gateway](fetch-session-stands-at-its-gateway.md), [few-files](few-files.md),
   [folder-object-stops-all-emptying](folder-object-stops-all-emptying.md), [follow-after-grow](follow-after-grow.md), [follow-recreated](follow-recreated.md),
   [follower-strands-a-consumer-of-uploaded-records](follower-strands-a-consumer-of-uploaded-records.md),
   [forced-leader-at-a-standby-bars-its-promotion](forced-leader-at-a-standby-bars-its-promotion.md),
@@ -396,6 +402,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [odd-answer-to-a-deletion-ends-brokers](odd-answer-to-a-deletion-ends-brokers.md), [odd-session-hangs-broker](odd-session-hangs-broker.md),
   [old-broker-answers-a-detour](old-broker-answers-a-detour.md),
   [older-sarama-fails-its-transaction-after-an-abort](older-sarama-fails-its-transaction-after-an-abort.md),
+  [once-forgotten-kafkajs-fails-send-after-send](once-forgotten-kafkajs-fails-send-after-send.md),
   [one-cut-link-holds-readers-past-the-time-out](one-cut-link-holds-readers-past-the-time-out.md),
   [one-cut-link-stops-dead-letters](one-cut-link-stops-dead-letters.md),
   [one-offset-delete-stalls-the-coordinator](one-offset-delete-stalls-the-coordinator.md),
@@ -477,6 +484,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [busy-standby-has-whole-transactions](busy-standby-has-whole-transactions.md), [candidate-helps-its-rival](candidate-helps-its-rival.md),
   [catching-up-buries-live-writes](catching-up-buries-live-writes.md), [catching-up-climbs-on-its-own-harm](catching-up-climbs-on-its-own-harm.md),
   [clean-stop-is-not-believed-of-a-moved-folder](clean-stop-is-not-believed-of-a-moved-folder.md), [closed-window-resets](closed-window-resets.md),
+  [cold-partition-holds-up-a-gateways-fetch](cold-partition-holds-up-a-gateways-fetch.md),
   [command-config-changes-passwords-that-clients-take](command-config-changes-passwords-that-clients-take.md),
   [commit-stays-torn-below-the-minimum](commit-stays-torn-below-the-minimum.md), [compaction-never-fits](compaction-never-fits.md),
   [compaction-of-default-segments-never-fits](compaction-of-default-segments-never-fits.md),
@@ -508,6 +516,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [former-controller-bars-take-over](former-controller-bars-take-over.md), [franz-go-waits](franz-go-waits.md),
   [frequent-pauses-count-as-none](frequent-pauses-count-as-none.md), [frozen-machine-loses-leaders](frozen-machine-loses-leaders.md),
   [garbled-leftover-is-never-erased](garbled-leftover-is-never-erased.md),
+  [gateways-repeat-passes-for-the-producers](gateways-repeat-passes-for-the-producers.md),
   [greatest-time-waits-for-an-open-transaction](greatest-time-waits-for-an-open-transaction.md),
   [half-hung-link-passes-its-trial](half-hung-link-passes-its-trial.md), [hangs-up-without-controller](hangs-up-without-controller.md),
   [held-back-unawaited-writes-are-dropped](held-back-unawaited-writes-are-dropped.md),
@@ -555,6 +564,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [ready-though-out-of-sync-not-found-slow](ready-though-out-of-sync-not-found-slow.md), [reassignment-undone](reassignment-undone.md),
   [record-deleted-before-its-upload-is-never-erased](record-deleted-before-its-upload-is-never-erased.md),
   [recovery-from-before-the-upgrade-is-told-no-deed](recovery-from-before-the-upgrade-is-told-no-deed.md),
+  [refused-first-batch-is-forgotten-in-a-restart](refused-first-batch-is-forgotten-in-a-restart.md),
   [refused-object-is-called-an-outage](refused-object-is-called-an-outage.md), [reload-renews-a-dead-members-session](reload-renews-a-dead-members-session.md),
   [removed-copy-is-only-set-aside](removed-copy-is-only-set-aside.md), [repeated-damage-voids-election](repeated-damage-voids-election.md),
   [repeated-markers-crowd-a-link](repeated-markers-crowd-a-link.md), [repeated-promotion-leaves-the-source-open](repeated-promotion-leaves-the-source-open.md),
@@ -573,9 +583,9 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [share-member-without-rights-asks-in-a-loop](share-member-without-rights-asks-in-a-loop.md), [shedding-never-begins](shedding-never-begins.md),
   [short-lines-too-large](short-lines-too-large.md), [slow-and-lossy-leader](slow-and-lossy-leader.md),
   [slow-broker-fails-readiness](slow-broker-fails-readiness.md), [slow-network-drops-followers](slow-network-drops-followers.md),
-  [slower-disk-carousel](slower-disk-carousel.md), [slower-disk-then-blackout](slower-disk-then-blackout.md),
-  [small-mismatches-with-kafka](small-mismatches-with-kafka.md), [stall-of-two-seconds-demotes](stall-of-two-seconds-demotes.md),
-  [stalled-controller-outlasts-idle-voters](stalled-controller-outlasts-idle-voters.md),
+  [slow-transaction-of-kafkajs-never-commits](slow-transaction-of-kafkajs-never-commits.md), [slower-disk-carousel](slower-disk-carousel.md),
+  [slower-disk-then-blackout](slower-disk-then-blackout.md), [small-mismatches-with-kafka](small-mismatches-with-kafka.md),
+  [stall-of-two-seconds-demotes](stall-of-two-seconds-demotes.md), [stalled-controller-outlasts-idle-voters](stalled-controller-outlasts-idle-voters.md),
   [standby-beside-long-transactions-gets-no-backup](standby-beside-long-transactions-gets-no-backup.md), [start-blames-the-write](start-blames-the-write.md),
   [starved-controller](starved-controller.md), [sticky-librdkafka-cannot-change-protocol](sticky-librdkafka-cannot-change-protocol.md),
   [stopped-brokers-fast-clocks-refuse-certificates](stopped-brokers-fast-clocks-refuse-certificates.md), [take-over-declined](take-over-declined.md),
@@ -588,9 +598,13 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [user-stops-restarts](user-stops-restarts.md), [voter-killed-amid-a-rewrite-is-a-suspect](voter-killed-amid-a-rewrite-is-a-suspect.md),
   [woken-broker-says-ready](woken-broker-says-ready.md), [wrong-advice](wrong-advice.md), [young-gap](young-gap.md).
 
-## Partly fixed (32)
+## Partly fixed (39)
 
-- **Wrong answers:** [keyless-kafkajs-stores-twice](keyless-kafkajs-stores-twice.md), [second-given-up-offsets-count](second-given-up-offsets-count.md).
+- **Lost data:** [send-straddles-a-gateway-that-returns](send-straddles-a-gateway-that-returns.md),
+  [stock-client-repeats-a-deletion-unnoticed](stock-client-repeats-a-deletion-unnoticed.md).
+- **Wrong answers:** [abandoned-commit](abandoned-commit.md), [demoted-gateway-delivers-a-record-twice](demoted-gateway-delivers-a-record-twice.md),
+  [keyless-kafkajs-stores-twice](keyless-kafkajs-stores-twice.md), [list-names-a-transaction-twice](list-names-a-transaction-twice.md),
+  [namesakes-of-kafka-python-list-some-groups](namesakes-of-kafka-python-list-some-groups.md), [second-given-up-offsets-count](second-given-up-offsets-count.md).
 - **Crashes and hangs:** [client-of-a-whole-minority-stays](client-of-a-whole-minority-stays.md),
   [full-cluster-cannot-end-a-transaction](full-cluster-cannot-end-a-transaction.md), [full-cluster-stays-full](full-cluster-stays-full.md),
   [full-restart-hides-the-tail](full-restart-hides-the-tail.md), [leader-dies-just-after-a-blackout](leader-dies-just-after-a-blackout.md),
@@ -601,19 +615,18 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [many-users-stop-writes](many-users-stop-writes.md), [nobody-locks-out](nobody-locks-out.md), [old-password-after-a-crash](old-password-after-a-crash.md),
   [peer-flood-replaces-controller](peer-flood-replaces-controller.md), [shared-limits-used-up](shared-limits-used-up.md),
   [waiting-audit-lines-end-with-their-broker](waiting-audit-lines-end-with-their-broker.md).
-- **Other broken promises:** [concurrent-changes-are-refused](concurrent-changes-are-refused.md),
+- **Other broken promises:** [answered-deletion-bars-the-next](answered-deletion-bars-the-next.md),
+  [concurrent-changes-are-refused](concurrent-changes-are-refused.md),
   [deleted-key-stays-in-a-huge-mirrored-batch](deleted-key-stays-in-a-huge-mirrored-batch.md), [flood-refuses-writes](flood-refuses-writes.md),
   [other-clients-wait](other-clients-wait.md), [proposed-without-controller](proposed-without-controller.md),
   [retry-across-a-change-of-form](retry-across-a-change-of-form.md), [search-passes-over-a-huge-mirrored-batch](search-passes-over-a-huge-mirrored-batch.md),
   [slow-crowd-stalls-a-quick-producer](slow-crowd-stalls-a-quick-producer.md), [sometimes-in-time](sometimes-in-time.md),
   [starved-failover-is-late](starved-failover-is-late.md), [unlisted-client-waits](unlisted-client-waits.md).
 
-## Tried without success (9)
+## Tried without success (6)
 
-- **Wrong answers:** [abandoned-commit](abandoned-commit.md), [garbled-upload-passes-for-a-rotten-object](garbled-upload-passes-for-a-rotten-object.md),
-  [renamed-sarama-passes-for-kafkajs](renamed-sarama-passes-for-kafkajs.md).
-- **Crashes and hangs:** [concurrent-kafkajs-is-refused-for-good](concurrent-kafkajs-is-refused-for-good.md),
-  [consumer-stands-still-after-a-whole-restart](consumer-stands-still-after-a-whole-restart.md),
+- **Wrong answers:** [garbled-upload-passes-for-a-rotten-object](garbled-upload-passes-for-a-rotten-object.md).
+- **Crashes and hangs:** [consumer-stands-still-after-a-whole-restart](consumer-stands-still-after-a-whole-restart.md),
   [new-leader-forgets-a-shortened-retention](new-leader-forgets-a-shortened-retention.md), [only-the-last-broker-is-listed](only-the-last-broker-is-listed.md).
 - **Other broken promises:** [coarsened-ids-refuse-newcomers](coarsened-ids-refuse-newcomers.md),
   [damage-stops-a-new-partition-of-two-copies](damage-stops-a-new-partition-of-two-copies.md).
@@ -624,18 +637,16 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [refused-voter-cannot-stand-in](refused-voter-cannot-stand-in.md), [two-of-three-return-in-vain](two-of-three-return-in-vain.md),
   [wiped-plus-dead-stops](wiped-plus-dead-stops.md).
 
-## There was no time for these (51)
+## There was no time for these (49)
 
 - **Lost data:** [clone-with-its-memory-is-the-original](clone-with-its-memory-is-the-original.md),
   [given-up-change-undoes-a-later-one](given-up-change-undoes-a-later-one.md),
   [last-delivery-follows-another-bad-job](last-delivery-follows-another-bad-job.md),
   [position-without-an-epoch-skips-new-records](position-without-an-epoch-skips-new-records.md),
   [reverted-machine-stays-trusted](reverted-machine-stays-trusted.md), [rollback-unseen](rollback-unseen.md),
-  [send-straddles-a-gateway-that-returns](send-straddles-a-gateway-that-returns.md),
-  [stock-client-repeats-a-deletion-unnoticed](stock-client-repeats-a-deletion-unnoticed.md),
   [store-on-record-is-removed-all-the-same](store-on-record-is-removed-all-the-same.md), [unseen-damage-is-a-second-disk](unseen-damage-is-a-second-disk.md),
   [voters-go-back-beside-one-dead-machine](voters-go-back-beside-one-dead-machine.md).
-- **Wrong answers:** [history-lost-before-version-12](history-lost-before-version-12.md), [new-epoch-stores-twice](new-epoch-stores-twice.md),
+- **Wrong answers:** [history-lost-before-version-12](history-lost-before-version-12.md),
   [unmet-drill-passes-for-a-forgotten-past](unmet-drill-passes-for-a-forgotten-past.md).
 - **Crashes and hangs:** [broken-upgrade-spreads-to-a-broker-that-crashes](broken-upgrade-spreads-to-a-broker-that-crashes.md),
   [broker-exits-for-lost-decisions](broker-exits-for-lost-decisions.md),
@@ -649,32 +660,28 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [shortened-retention-frees-nothing-before-the-raise](shortened-retention-frees-nothing-before-the-raise.md),
   [stuck-thread-cannot-refuse](stuck-thread-cannot-refuse.md), [transactional-producer-hangs-behind-proxies](transactional-producer-hangs-behind-proxies.md).
 - **Security holes:** [user-that-is-deleted-amid-a-drill-stays-at-the-standby](user-that-is-deleted-amid-a-drill-stays-at-the-standby.md).
-- **Other broken promises:** [answered-deletion-bars-the-next](answered-deletion-bars-the-next.md), [broken-hook-stops-brokers](broken-hook-stops-brokers.md),
-  [catching-up-crawls-on-far-links](catching-up-crawls-on-far-links.md),
+- **Other broken promises:** [broken-hook-stops-brokers](broken-hook-stops-brokers.md), [catching-up-crawls-on-far-links](catching-up-crawls-on-far-links.md),
   [clocks-that-were-always-behind-refuse-right-timestamps](clocks-that-were-always-behind-refuse-right-timestamps.md),
   [deleted-named-topic-stops-the-backup-after-next](deleted-named-topic-stops-the-backup-after-next.md),
   [deleted-topic-keeps-its-room-behind-one-small-segment](deleted-topic-keeps-its-room-behind-one-small-segment.md),
   [demoted-leader-returns-beside-a-fenced-follower](demoted-leader-returns-beside-a-fenced-follower.md),
   [erasure-misses-its-deadline-among-many-logs](erasure-misses-its-deadline-among-many-logs.md),
   [follower-stays-out-while-links-are-full](follower-stays-out-while-links-are-full.md), [frozen-rack-loses-leaders](frozen-rack-loses-leaders.md),
-  [innocent-connections-are-closed](innocent-connections-are-closed.md), [kafkajs-reads-across-racks](kafkajs-reads-across-racks.md),
-  [large-batches-outlast-narrow-links](large-batches-outlast-narrow-links.md), [newcomer-waits-behind-a-flood](newcomer-waits-behind-a-flood.md),
+  [hung-disk-shields-every-slow-broker](hung-disk-shields-every-slow-broker.md), [innocent-connections-are-closed](innocent-connections-are-closed.md),
+  [kafkajs-reads-across-racks](kafkajs-reads-across-racks.md), [large-batches-outlast-narrow-links](large-batches-outlast-narrow-links.md),
+  [new-connections-are-refused-after-a-fence](new-connections-are-refused-after-a-fence.md), [newcomer-waits-behind-a-flood](newcomer-waits-behind-a-flood.md),
   [overload-on-far-links-stops-light-writers](overload-on-far-links-stops-light-writers.md),
-  [refused-first-batch-is-forgotten-in-a-restart](refused-first-batch-is-forgotten-in-a-restart.md),
   [restless-producer-of-kafka-stops-cuts](restless-producer-of-kafka-stops-cuts.md),
   [slow-journal-costs-a-follower-its-place](slow-journal-costs-a-follower-its-place.md), [stock-clients-wait-a-minute](stock-clients-wait-a-minute.md),
+  [stop-outlasts-five-seconds-on-a-far-network](stop-outlasts-five-seconds-on-a-far-network.md),
   [topic-replicas-pins-two-replicas-to-one-rack](topic-replicas-pins-two-replicas-to-one-rack.md),
   [topic-replicas-takes-back-a-leave-to-stop](topic-replicas-takes-back-a-leave-to-stop.md), [upload-outlasts-its-topic](upload-outlasts-its-topic.md).
 
-## No test shows these yet (35)
+## No test shows these yet (30)
 
 - **Lost data:** [backup-of-the-last-second-passes-for-a-move](backup-of-the-last-second-passes-for-a-move.md),
   [stale-majority-on-zookeeper-misleads-a-mirror](stale-majority-on-zookeeper-misleads-a-mirror.md).
-- **Wrong answers:** [demoted-gateway-delivers-a-record-twice](demoted-gateway-delivers-a-record-twice.md),
-  [deposed-leader-tells-idle-fetches-of-no-change](deposed-leader-tells-idle-fetches-of-no-change.md),
-  [healthy-while-nothing-commits](healthy-while-nothing-commits.md), [idle-librdkafka-undoes-a-later-commit](idle-librdkafka-undoes-a-later-commit.md),
-  [list-names-a-transaction-twice](list-names-a-transaction-twice.md),
-  [namesakes-of-kafka-python-list-some-groups](namesakes-of-kafka-python-list-some-groups.md), [replicas-of-0-4-0-stay-wrong](replicas-of-0-4-0-stay-wrong.md),
+- **Wrong answers:** [healthy-while-nothing-commits](healthy-while-nothing-commits.md), [replicas-of-0-4-0-stay-wrong](replicas-of-0-4-0-stay-wrong.md),
   [take-over-commits-an-unfinished-transaction](take-over-commits-an-unfinished-transaction.md),
   [two-histories-still-share-an-epoch](two-histories-still-share-an-epoch.md).
 - **Crashes and hangs:** [arriving-replica-mends-without-end](arriving-replica-mends-without-end.md),

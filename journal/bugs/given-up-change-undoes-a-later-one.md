@@ -8,7 +8,7 @@
 
 **Met:** in rare faults.
 
-**Test:** `first-timed-out-retention-undoes-a-later-one`.
+**Test:** `a_harmless_change_that_a_proxy_has_held_is_refused`.
 
 **On Kafka:** `first-timed-out-retention-undoes-a-later-one` ends the same. So does `timed-out-retention-of-librdkafka-undoes-a-later-one`, which loses all 100 records there and none on Shoal.
 

@@ -1,6 +1,6 @@
 # hung-disk-shields-every-slow-broker
 
-**Status:** open. **Kind:** E.
+**Status:** open, no time. **Kind:** E.
 
 **Feature:** failover. **Title:** While one broker's disk hangs, no other broker is demoted for slowness.
 

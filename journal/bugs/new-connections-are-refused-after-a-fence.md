@@ -1,6 +1,6 @@
 # new-connections-are-refused-after-a-fence
 
-**Status:** open. **Kind:** E.
+**Status:** open, no time. **Kind:** E.
 
 **Feature:** consuming. **Title:** A reader that connects anew for each fetch can be refused for 15 s after any broker's death.
 

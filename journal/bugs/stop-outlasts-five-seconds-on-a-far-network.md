@@ -1,6 +1,6 @@
 # stop-outlasts-five-seconds-on-a-far-network
 
-**Status:** open. **Kind:** E.
+**Status:** open, no time. **Kind:** E.
 
 **Feature:** failover. **Title:** On a slow network, a broker that cannot hand over takes more than 5 s to stop.
 

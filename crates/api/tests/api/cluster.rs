@@ -382,8 +382,8 @@ impl Cluster {
         self.submit(client, Request::parse(frame.freeze()).unwrap());
     }
 
-    /// A new connection that has named its software.
-    pub fn greet_as(&mut self, broker: usize, software: &'static str, ids: (&'static str, i32)) -> Client {
+    /// As `greet_as`, with a client id and a correlation id.
+    pub fn greet_with(&mut self, broker: usize, software: &'static str, ids: (&'static str, i32)) -> Client {
         let client = self.connect(broker);
         self.send_as(
             client,
@@ -468,9 +468,7 @@ impl Cluster {
     }
 
     pub fn greet_as(&mut self, broker: usize, software: &'static str) -> Client {
-        let client = self.connect(broker);
-        self.call(client, 3, &ApiVersionsRequest::default().with_client_software_name(software.into()));
-        client
+        self.greet_with(broker, software, ("", 0))
     }
 
     /// A new connection that has asked for the versions. Without that, a request about a transaction may have to come twice.

@@ -165,7 +165,7 @@ fn deletes_again(software: &'static str, [first, second]: [i32; 2], closes_at_on
     let mut cluster = Cluster::new(1);
     follow(&mut cluster, 0);
     let delete = |cluster: &mut Cluster, correlation| {
-        let client = cluster.greet_as(0, software, ("", correlation));
+        let client = cluster.greet_with(0, software, ("", correlation));
         cluster.send_as(client, ("", correlation + 1), 5, &deletion());
         cluster.wait(300);
         cluster.asked.pop_front().map(|(token, _)| (client, token))

@@ -250,7 +250,7 @@ fn a_late_heartbeat_undoes_no_later_one() {
 /// A client that is no member commits 30 over a new connection, and a proxy then passes on its 20 over the old one. Gives the offset.
 fn after_a_held_commit(software: &'static str, client_id: &'static str) -> i64 {
     let mut cluster = cluster(1);
-    let [old, new] = [(); 2].map(|()| cluster.greet_as(0, software, (client_id, 0)));
+    let [old, new] = [(); 2].map(|()| cluster.greet_with(0, software, (client_id, 0)));
     for (client, offset) in [(old, 10), (new, 30), (old, 20)] {
         cluster.send(client, 9, &as_outsider(offset));
         cluster.wait(2000);

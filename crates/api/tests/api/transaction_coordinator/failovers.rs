@@ -126,7 +126,7 @@ fn java_is_given_the_shards_that_the_broker_has_just_lost() {
 /// How many transactional ids Java is told of by the old leader and then by the new, just after a move.
 fn sum_after_a_move(was_new_leader_asked_before: bool) -> usize {
     let (mut cluster, old) = java_and_a_group_and_an_id(cluster());
-    let new = cluster.greet_as(1, "apache-kafka-java", ("", 0));
+    let new = cluster.greet_as(1, "apache-kafka-java");
     cluster.wait(130_000);
     was_new_leader_asked_before.then(|| lists(&mut cluster, new));
     hand_both_over(&mut cluster, Some(1));
@@ -197,7 +197,7 @@ fn no_peer_is_asked_for_a_list_before_cluster_version_12() {
 }
 
 fn greeted_as(cluster: &mut Cluster, software: &'static str) -> Client {
-    cluster.greet_as(0, software, ("", 0))
+    cluster.greet_as(0, software)
 }
 
 #[test]
