@@ -1,14 +1,6 @@
 # clone-with-one-rebooted-voter-deletes-production-objects
 
-**Status:** open, no time. **Kind:** A.
-
-**Feature:** tiering. **Title:** A clone on the same machines deletes its original's objects if one of them has rebooted.
-
-**What is left:** If clones of the voters' volumes run at the originals' paths, and a minority of those machines has rebooted, the clone may begin no timeline. It then deletes its original's objects. Reboot all machines first, or give the clone a copy of the object store.
-
-**Met:** in rare faults.
-
-**Test:** `clone-with-one-rebooted-voter-deletes-production-objects`.
+**Status:** fixed. **Kind:** A.
 
 **Found by:** an independent check of the work on 0.6.0.
 
@@ -18,4 +10,8 @@ That breaks T3, Q25 and N4. Without the reboot a timeline begins, and so it did 
 **The cause.** `Consensus::may_be_a_clone` asks only about the controller's own folder, on the ground that in a clone every folder is in doubt. But a voter without a sync watermark has no line, and so no such doubt.
 `may_have_gone_back` is false too, since the two other clones now count as verified restarts. By reading, a new machine is alike, and so is one snapshot that is older than its sync watermark.
 
-**A fix to try.** Let a controller that began without a line doubt too, unless enough voters are trusted for their own registrations. Or let each voter say whether its folder may be a clone.
+**The fix.** A controller takes verified restarts for originals only if its own folder is known to be one.
+
+**The tests.** `a_rebooted_voter_that_such_folders_elect_doubts_them_too`, which failed without the fix, and the case of this name.
+
+**The cost.** If all voters restart together and the one that is elected has rebooted, a timeline begins, and the store needs a claim.

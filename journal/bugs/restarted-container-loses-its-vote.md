@@ -12,7 +12,7 @@ That breaks N16 and P91, whose exceptions name neither. 0.5.0 goes on in all thr
 That line decides on a new timeline, and also on whether the voter counts. The manual tells only of the first.
 
 **The fix.** The two are kept apart. A folder that honours the sync watermark has forgotten nothing, whoever's it is, so it votes. If it may be a clone, the sync watermark says so until one of its runs is trusted, so that a second restart does not launder it.
-A controller with such a folder begins a timeline, unless enough voters are trusted for their own registrations. In a clone every folder is such, so nothing new is sent between voters.
+A controller with such a folder begins a timeline, unless enough voters are trusted for their own registrations. [So does one without a sync watermark](clone-with-one-rebooted-voter-deletes-production-objects.md), which we first overlooked. Nothing new is sent between voters.
 
 That field does not wait for cluster version 13, since the doubt arises in the very upgrade. It lies only in the machine's memory, and 0.5.0 passes over it.
 

@@ -12,7 +12,7 @@ from support.rig import FAULT, case
 from support.tiering import await_cold, fill_tiered, with_store
 
 
-@case(fails="nobody claimed the store", flaky=True)
+@case
 def clone_with_one_rebooted_voter_deletes_production_objects(cluster):
     """T3, Q25, N4. Clones take the volumes' places, and the controller's machine is rebooted before they start. They delete
     a tiered topic. Then production starts again. It takes that voter's election.

@@ -77,23 +77,24 @@ impl Consensus {
 
     /// Whether so many voters have restarted that the log may have gone back with their disks.
     pub fn may_have_gone_back(&self, state: &State) -> bool {
-        let mut runs = self.peers.values().map(|peer| peer.sender).chain([self.me]);
-        let votes = || Vec::from_iter(self.voters.iter().map(|id| self.vote_of(*id)));
-        runs.any(|run| state.image.broker(run.id).is_some_and(|it| it.incarnation() != run.incarnation))
-            && !self.electorate(&[]).has_enough_trusted(&votes())
+        self.rests_on_restarts(state, |_| true)
     }
 
-    /// Whether another cluster may go on from the same past. Our own folder is the only one whose identity we know.
+    /// Whether another cluster may go on from the same past. Our own folder is the only one whose identity we can know,
+    /// and without a sync watermark we do not.
     pub fn may_be_a_clone(&self, state: &State) -> bool {
-        let without_restarts = |&id| {
-            let vote = self.vote_of(id);
-            Vote { trusted: vote.trusted && self.past_of(id).is_none_or(|it| it.line.len() <= 1), ..vote }
-        };
-        self.may_have_gone_back(state)
-            || self.writer.may_be_a_clone(&self.past)
-                && !self
-                    .electorate(&[])
-                    .has_enough_trusted(&Vec::from_iter(self.voters.iter().map(without_restarts)))
+        let is_original = !self.past.line.is_empty() && !self.writer.may_be_a_clone(&self.past);
+        self.rests_on_restarts(state, |id| {
+            is_original || self.past_of(id).is_none_or(|it| it.line.len() <= 1)
+        })
+    }
+
+    /// Whether some voter has restarted, and too few of the trusted ones count.
+    fn rests_on_restarts(&self, state: &State, counts: impl Fn(BrokerId) -> bool) -> bool {
+        let mut runs = self.peers.values().map(|peer| peer.sender).chain([self.me]);
+        let vote = |&id| Vote { trusted: self.trusts(id) && counts(id), ..self.vote_of(id) };
+        runs.any(|run| state.image.broker(run.id).is_some_and(|it| it.incarnation() != run.incarnation))
+            && !self.electorate(&[]).has_enough_trusted(&Vec::from_iter(self.voters.iter().map(vote)))
     }
 
     /// Call after every entry that is applied.

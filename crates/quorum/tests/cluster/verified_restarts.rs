@@ -56,6 +56,29 @@ fn folders_that_may_be_clones_elect_and_are_doubted_until_a_run_is_trusted() {
     }
 }
 
+/// `journal/bugs/clone-with-one-rebooted-voter-deletes-production-objects.md`
+#[test]
+fn a_rebooted_voter_that_such_folders_elect_doubts_them_too() {
+    let mut rebooted_leaders = 0;
+    for (seed, rebooted) in (1..=4).flat_map(|seed| (0..3).map(move |n| (seed, n))) {
+        let mut world = World::formed(seed, 3, 3);
+        world.has_sync_watermarks = true;
+        for n in 0..3 {
+            if n == rebooted {
+                world.cut_power(n)
+            } else {
+                world.crash(n)
+            }
+            world.machines[n].disk.replace_by_a_clone();
+        }
+        (0..3).for_each(|n| world.start(n));
+        world.until(ms(10_000), |world| world.leader().is_some());
+        rebooted_leaders += u8::from(world.leader() == Some(rebooted));
+        assert!(world.quorum(world.leader().unwrap()).may_be_a_clone(), "{seed}, {rebooted}");
+    }
+    assert!(rebooted_leaders > 0);
+}
+
 #[test]
 fn a_crash_at_any_moment_of_a_change_of_voters_is_survived() {
     for (moment, leaver) in (0..180).flat_map(|moment| [(moment, 1), (moment, 2)]) {
