@@ -12,4 +12,6 @@ A broker watches a connection for ten minutes, and 256 of them at most, since ea
 
 **The cost.** Each such connection takes a packet a second each way for as long as it is idle, and must be made anew after an outage of 3 s. A shorter outage goes unnoticed, as one of under 1.75 s does where the broker watches.
 
+**What failed.** With probes alone the case failed in two runs of six. The outage had begun before the last answer was acknowledged, and the kernel then sends no probes. That wait is now limited to 3 s too.
+
 **What lost,** on reading. To take every unwatched silence for an outage would fail an idle client's next reset of offsets in a cluster that is well.

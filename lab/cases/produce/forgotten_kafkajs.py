@@ -45,8 +45,10 @@ def upgraded(cluster, partitions):
 
 
 def at_one_leader(cluster, partitions):
-    cluster.grow(3), lay_out(cluster, "t", *[[3, 2, 1]] * partitions)
-    assert shown_leader(1, "t", "kafkajs") == 3, "writes would go through a tunnel, whose gateway repeats them"
+    cluster.grow(3), cluster.create("sample")
+    gateway = shown_leader(1, "sample", "kafkajs")
+    lay_out(cluster, "t", *[[gateway, *({1, 2, 3} - {gateway})]] * partitions)
+    assert shown_leader(1, "t", "kafkajs") == gateway, "writes would go through a tunnel, whose gateway repeats them"
 
 
 def after_a_silence(cluster, partitions, sizes, sends, begin=spread):

@@ -108,6 +108,9 @@ impl Stream {
             Keepalive::Often => (1, 1, 120),
             Keepalive::Strictly => (1, 1, 2),
         };
+        // While an answer is unacknowledged, the kernel repeats that in place of any probe.
+        let strictly = Duration::from_secs(first + then * u64::from(count));
+        self.set_user_timeout(if how == Keepalive::Strictly { strictly } else { self.patience })?;
         let probes = TcpKeepalive::new().with_time(Duration::from_secs(first)).with_retries(count);
         SockRef::from(&self.socket.tcp).set_tcp_keepalive(&probes.with_interval(Duration::from_secs(then)))
     }
