@@ -72,5 +72,5 @@ may have committed beyond a disk. Ten planted bugs each fail there. The model wa
 ## What is left
 
 - Sections pass the front twice, though it only moves them. An I/O thread could hand them to their deciders.
-- With 16 deciders all uploading, each may hold one object, which is four times the broker's budget of 128 MiB. Sweeps and scrubs of the object store are not divided at all.
+- With 16 deciders all uploading, [objects are smaller](bugs/uploading-deciders-pass-their-budget.md). Sweeps and scrubs of the object store are not divided at all.
 - A decider that rests from old records, because large packets are lost, does not tell the others.

@@ -27,7 +27,7 @@ const OBJECT_BYTES: Threshold<u64> = threshold!("tier: bytes of an object", 32 <
 const LONGEST_WAIT: Duration = Duration::from_hours(1);
 
 pub const MOST: usize = 16;
-/// Of all uploads together. Each is in memory twice while it is checked.
+/// Of all uploads together, which may pass it by one object. Each is in memory twice while it is checked.
 const MOST_BYTES: u64 = 128 << 20;
 /// So many epoch entries an object of cluster version 11 names. It so proves the objects before it even if all of the other epoch entries' are lost.
 const EPOCH_ENTRIES_TOLD: usize = 32;
@@ -215,7 +215,7 @@ impl Uploads {
             let (id, bytes_before) = (gathering.id, gathering.bytes);
             let gathered = match led.get(&id).filter(|it| it.tenure == gathering.tenure) {
                 Some(led) if led.uploads.limits.is_some() && led.after_uploads().end == gathering.base => {
-                    gathering.go_on(image, store)
+                    gathering.go_on(self.object_bytes(), image, store)
                 }
                 _ => Gathered::Nothing,
             };
@@ -241,15 +241,20 @@ impl Uploads {
         MOST / (1 + self.others)
     }
 
+    /// Each decider may always have one object, so among many they are smaller.
+    fn object_bytes(&self) -> u64 {
+        OBJECT_BYTES.get().min(MOST_BYTES / (1 + self.others as u64))
+    }
+
     fn has_room(&self, now: Moment, lanes: &Lanes) -> bool {
-        let coming = self.gathering.len() as u64 * OBJECT_BYTES.get();
+        let coming = (self.gathering.len() as u64 + 1) * self.object_bytes();
         let parked = self.parked.iter().map(|it| it.upload.name.bytes);
         self.gathering.len() < MOST_GATHERING.div_ceil(1 + self.others)
             && self.gathering.len() + self.under_way.len()
                 < lanes.width(now, Lane::Uploads, self.most_at_once())
             && self.parked.len() < MOST_PARKED
             && self.under_way.values().map(|it| it.1).chain(parked).sum::<u64>() + coming
-                < MOST_BYTES / (1 + self.others as u64)
+                < (MOST_BYTES + OBJECT_BYTES.get()) / (1 + self.others as u64)
     }
 
     pub fn park(&mut self, number: u64, upload: Box<Upload>, to_announce: Offset) {
@@ -390,14 +395,16 @@ impl Gathering {
         self.pieces.last().map_or(self.base, Batches::end_offset)
     }
 
-    fn go_on(&mut self, image: &Image, store: &mut Store) -> Gathered {
+    fn go_on(&mut self, enough: u64, image: &Image, store: &mut Store) -> Gathered {
         let is_fit =
             |log: &&Log| log.start() <= self.base && !log.is_outdated() && !log.must_compact_first(self.base);
         let Some(stable) = store.log(self.id).filter(is_fit).map(|log| log.last_stable().min(self.too_young))
         else {
             return Gathered::Nothing;
         };
-        let pick = Pick::Bytes(BYTES_A_TURN.min((OBJECT_BYTES.get() - self.bytes) as usize));
+        // More deciders may have begun to upload since the last piece.
+        let Some(wanted @ 1..) = enough.checked_sub(self.bytes) else { return Gathered::Enough };
+        let pick = Pick::Bytes(BYTES_A_TURN.min(wanted as usize));
         let found =
             match store.look_up(&Query { reader: READER, id: self.id, offsets: self.end()..stable, pick }) {
                 Lookup::Loading => return Gathered::Loading,
@@ -424,10 +431,37 @@ impl Gathering {
             Gathered::More
         } else if self.pieces.is_empty() {
             Gathered::Nothing
-        } else if self.pieces.len() == known || self.end() >= stable || self.bytes >= OBJECT_BYTES.get() {
+        } else if self.pieces.len() == known || self.end() >= stable || self.bytes >= enough {
             Gathered::Enough
         } else {
             Gathered::More
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use shoal_base::TopicId;
+
+    use super::*;
+
+    /// What a decider holds if its first object has so many bytes, and all later ones are full.
+    fn held_among(deciders: usize, first: u64) -> u64 {
+        let (mut uploads, lanes) = (Uploads::default(), Lanes::default());
+        uploads.share(|_| deciders);
+        while uploads.has_room(Moment::START, &lanes) {
+            let number = uploads.under_way.len() as u64;
+            let bytes = uploads.object_bytes().min(if number == 0 { first } else { u64::MAX });
+            uploads.under_way.insert(number, (PartitionId { topic: TopicId(1), index: 0 }, bytes));
+        }
+        uploads.under_way.values().map(|it| it.1).sum()
+    }
+
+    #[test]
+    fn every_decider_uploads_and_together_they_keep_the_budget() {
+        for (deciders, first) in (1..=16).flat_map(|deciders| (1..=32).map(move |it| (deciders, it << 20))) {
+            let held = deciders as u64 * held_among(deciders, first);
+            assert!((1..=MOST_BYTES + OBJECT_BYTES.get()).contains(&held), "{deciders} hold {held} bytes");
         }
     }
 }
