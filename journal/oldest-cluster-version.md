@@ -40,4 +40,4 @@ A controller then takes office in the same term, and sees an ordinary blackout a
 ## Limits
 
 - A binary from before 0.2.0 speaks another peer protocol, so a new broker does not notice that it runs.
-- A broker whose metadata ends between the creation of that topic and its deletion refuses to start, though the raise has passed. It needs one start on 0.4.0, or an empty metadata folder.
+- A broker whose metadata ends between the creation of that topic and its deletion [starts only while a raised broker answers](bugs/old-metadata-bars-a-start.md).

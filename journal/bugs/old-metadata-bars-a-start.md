@@ -1,13 +1,15 @@
 # old-metadata-bars-a-start
 
-**Status:** open, not reproduced. **Kind:** C.
-
-**Feature:** admin. **Title:** A broker can refuse to start on very old metadata.
-
-**What is left:** A broker whose metadata is from version 9 and has a topic `__transaction_state` refuses to start, though the cluster has been raised. Empty its metadata folder.
-
-**Met:** in rare faults.
+**Status:** fixed. **Kind:** C.
 
 **Found by:** an independent check of 0.5.0, which compared the list of known issues with the journal and tried the commands.
 
-See [serving only from version 11](../oldest-cluster-version.md).
+**How it showed.** A broker was down while a user's topic `__transaction_state` was deleted at version 9, and while the cluster [was raised](../oldest-cluster-version.md). It then refused to start, and told the operator to delete that topic.
+
+**The cause.** It judged by its own metadata, before it had heard any peer.
+
+**The fix.** It waits 2 s for a peer that has been raised, and exits as before if it hears none. Until it has heard one it writes nothing, not even a folder's mark (`server/src/write_hold.rs`). That hold is no timer, so a slow machine cannot write before it exits.
+
+**The tests.** The case `old-metadata-bars-a-start`, which failed before, and `an_obstacle_in_old_metadata_ends_a_broker_only_if_no_peer_has_been_raised`. `raise-keeps-a-users-transaction-topic` shows that a refusal still changes no file.
+
+**The cost.** A refusal comes 2 s later. Such a broker that starts while all others are down exits, and must be started again.

@@ -35,6 +35,7 @@ mod recycling;
 mod start;
 mod tls_acceptor;
 mod workers;
+mod write_hold;
 
 pub use certificates::TlsFiles;
 pub use control::{Console, NoReport, Probe};

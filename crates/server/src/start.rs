@@ -6,7 +6,6 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::atomic::Ordering;
 use std::thread;
-use std::time::Duration;
 
 use mio::Interest;
 use shoal_auth::Password;
@@ -27,10 +26,8 @@ use crate::folder::{self, Folder};
 use crate::listeners::{ClientListener, refuse_shared_ports};
 use crate::mail::ControlMail;
 use crate::names::JoinNames;
+use crate::write_hold::WriteHold;
 use crate::{Error, Secret, TlsFiles, clock, names, process};
-
-/// A broker whose cluster is below its versions exits if that cluster is still running. It writes nothing meanwhile.
-const TIME_TO_MEET_OLDER_BROKERS: Duration = Duration::from_secs(2);
 
 #[derive(Debug)]
 pub struct Config {
@@ -169,18 +166,16 @@ pub fn run(mut config: Config, observe: impl FnOnce(Probe) -> io::Result<()>) ->
     if let Some(found) = of_logs.broker.filter(|&owner| owner != id) {
         return Err(Error::OtherBrokersLogs { found, given: id });
     }
-    for disk in [&metadata, &logs] {
-        let unusable = |why| Error::Folder { path: config.data_dir.clone(), why };
-        folder::once_there_is_room(|| folder::mark(&**disk).map_err(unusable))?;
-    }
     let with_sync_watermarks = [metadata.clone(), logs.clone()];
     // A broker without a vote starts with blank metadata at any version, so only its marks tell that it need not wait.
     let is_raised = [&metadata, &logs].iter().any(|it| folder::has_reached(&***it, node.versions.oldest));
     let may_be_refused = plane.awaits_raise() && plane.cluster().is_some() && !is_raised;
-    let hold_writes = if may_be_refused { TIME_TO_MEET_OLDER_BROKERS } else { Duration::ZERO };
+    let hold = WriteHold::new(may_be_refused, config.data_dir.clone(), [metadata.clone(), logs.clone()]);
+    hold.review(&plane)?;
+    let hold_of_logs = hold.clone();
     let data_thread = move || {
         process::lower_thread_priority(process::Priority::Data);
-        thread::sleep(hold_writes);
+        hold_of_logs.wait();
         // The control thread goes on meanwhile, so a voter that waits here still votes.
         let storage = shoal_node::storage::Limits::default()
             .with_secret_file_numbers(clock::random() as u32)
@@ -215,7 +210,7 @@ pub fn run(mut config: Config, observe: impl FnOnce(Probe) -> io::Result<()>) ->
         client_ports,
         samples: Default::default(),
     }
-    .run(hold_writes);
+    .run(hold);
     if outcome.is_ok() && was_hidden.load(Ordering::SeqCst) {
         return Err(Error::FolderHidden(config.data_dir));
     }

@@ -158,6 +158,25 @@ def raise_keeps_a_users_transaction_topic(cluster: Cluster) -> str | None:
     return unless_all_is_there(cluster, 11) or unless_read(cluster, "u", ["x"])
 
 
+@case
+def old_metadata_bars_a_start(cluster: Cluster) -> str | None:
+    """A voter is down while that topic is deleted, and while the others are raised. The control has no such topic."""
+    fill(cluster, 3, OF_VERSION_9)
+    FAULT and cluster.create("__transaction_state")
+    assert cluster.healthy()
+    cluster.stop(3)
+    FAULT and must(cluster, "topic delete __transaction_state --yes")
+    cluster.end(1, 2, how=signal.SIGTERM), cluster.start(1), cluster.start(2)
+    assert until(30, lambda: "`shoal gone" in cluster.cli("status").stdout), cluster.cli("status").stdout
+    must(cluster, "gone 3 --yes")
+    assert until(60, lambda: cluster.http(1, "/readyz")), "the others do not serve"
+    cluster.start(3)
+    until(60, lambda: cluster.running[3].poll() or cluster.http(3, "/readyz"))
+    if cluster.running[3].poll():
+        return f"it exits: {log_of(cluster, 3)[-300:]}"
+    return unless_all_is_there(cluster, 11) if cluster.healthy(60) else "the cluster is not healthy"
+
+
 @case(ci=True)
 def folder_is_moved_in_the_full_stop(cluster: Cluster) -> str | None:
     """A broker of 0.3.0, which has the only copy of a topic, is stopped cleanly. Its folder is moved before the upgrade."""

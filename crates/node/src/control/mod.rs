@@ -27,7 +27,6 @@ use shoal_api::Troubles;
 use shoal_base::{
     BrokerId, ClusterId, Moment, Now, PeerHealth, RoundTrip, Sender, Stall, Version, Work, earliest, mark,
 };
-use shoal_controller::obstacle_to_raise;
 use shoal_disk::Disk;
 use shoal_membership::{self as membership, Membership, Way};
 use shoal_metadata::{AgeClock, BrokerState, Delta, Image, Issued, QuorumStatus, RecalledConfigs, Request};
@@ -134,11 +133,7 @@ impl ControlPlane {
         let version = config.versions.newest;
         let of_quorum = quorum::Config { me, rack, join, pinned, logs_of, take_over, version, seed };
         let quorum = Quorum::recover(of_quorum, disk, now)?;
-        if quorum.image().version < config.versions.oldest
-            && let Some(obstacle) = quorum.image_at_end_of_log().as_ref().and_then(obstacle_to_raise)
-        {
-            return Err(StartError::CannotBeRaised(obstacle));
-        }
+        let versions = VersionGate::new(now.at, config.versions, &quorum);
         Ok(Self {
             me,
             seed,
@@ -147,7 +142,7 @@ impl ControlPlane {
             quorum,
             membership: Membership::new(me, seed, now),
             active_controller: None,
-            versions: VersionGate::new(config.versions),
+            versions,
             addresses: Addresses::new(&registration, config.leases_addresses),
             tickles: Tickles::new(me, config.client_port),
             lifecycle: Lifecycle::new(registration, config.versions, config.listeners.clone()),
@@ -291,7 +286,7 @@ impl ControlPlane {
             if self.lifecycle.is_reverted(self.quorum.image()) {
                 return outputs.push(exit_of_a_reverted_run());
             }
-            if let Err(reason) = self.versions.check_not_outdated(self.image().version) {
+            if let Err(reason) = self.versions.check(now.at, self.image().version) {
                 return outputs.push(ControlOutput::Exit(Err(reason)));
             }
             self.spread_news(now);

@@ -58,8 +58,6 @@ pub enum StartError {
          to go on without the decisions after entry {kept}"
     )]
     Damaged { term: u64, kept: u64 },
-    #[error("{0}")]
-    CannotBeRaised(String),
 }
 
 pub enum Found {

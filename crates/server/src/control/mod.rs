@@ -33,6 +33,7 @@ use crate::events::{Mailbox, Reactor, Source};
 use crate::floating::{self, Mover, tickle};
 use crate::mail::{ControlMail, DataMail, Delivery};
 use crate::workers::Workers;
+use crate::write_hold::WriteHold;
 use crate::{Error, clock, net};
 
 /// How long last words may take to leave.
@@ -73,12 +74,10 @@ pub struct ControlLoop {
 }
 
 impl ControlLoop {
-    /// The metadata folder is not written before `hold_writes` has passed.
-    pub fn run(mut self, hold_writes: Duration) -> Result<(), Error> {
+    pub fn run(mut self, hold: Arc<WriteHold>) -> Result<(), Error> {
         let disk_worker = Workers::new("metadata", 1);
-        if !hold_writes.is_zero() {
-            disk_worker.run(move || std::thread::sleep(hold_writes));
-        }
+        let hold_of_metadata = hold.clone();
+        disk_worker.run(move || hold_of_metadata.wait());
         let tickler = Workers::new("tickles", TICKLED_AT_ONCE);
         let (hanger, client_ports) = (Workers::new("hang-ups", 1), Arc::new(self.client_ports.clone()));
         let (mut inputs, mut outputs, mut exit) = (Vec::new(), Vec::new(), None);
@@ -97,6 +96,7 @@ impl ControlLoop {
             }
             inputs.drain(..).for_each(|input| self.plane.handle(now, input));
             self.plane.poll(now, &mut outputs);
+            hold.review(&self.plane)?;
             self.samples.deliver_due(now.at, &self.plane);
             // The patience of a dial or a knock must not be used up by the turn that asked for it.
             let now = clock::now();
