@@ -16,3 +16,5 @@ Every disk was full when the topic was made, so two of four copies were out of s
 It yielded three elections in vain, and raised the alarm. That is the second rule of [damaged-leader-yields-in-vain](damaged-leader-yields-in-vain.md): a log without a stamp may be an old disk.
 
 **What failed.** 1c0c95be let a damaged leader that knew of no commit yield to one blank follower. The test passed. But the damage may have taken just the leader's word of its commits, and beside an old disk at the follower, acknowledged records would then go with no alarm. The wait takes three faults and loses nothing, so we undid that. A sound fix needs a report that says that the journal is whole.
+
+Until then the wait is the price of never losing a record.

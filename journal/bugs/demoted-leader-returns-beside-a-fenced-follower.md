@@ -18,3 +18,5 @@ The one follower could serve reads, and take writes only with `min.insync.replic
 We had blamed the first seed on the check, which fails only once that leader is fenced too. The wait is real, so the check is unchanged, and such a seed still fails.
 
 **A fix to try:** A broker that is fenced only for its address could still report its log, and be the second witness.
+
+That would mend the seeds, and not the test, whose follower dies. There the wait is the price of never losing a record: the lone follower may have an old disk, and the leader is up with every record but cannot report.

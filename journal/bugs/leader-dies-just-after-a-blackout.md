@@ -25,3 +25,5 @@ On a loaded machine the case had failed in 4 runs of 12 with the first fix alone
 **Why not shorter logs.** A record can be read before any disk says that it is committed. So a shorter log cannot be told from an old one that lacks such a record. Nor can a lower high watermark be told from an old one, which would hide an acknowledged record.
 
 **The cost.** A leader that has outlived the blackout, and is cut off from the controller alone, is named up to 5 s late.
+
+**Why the rest stays.** That wait is the price of never losing a record. After a blackout any number of disks may be old, and the dead leader's may be the only one that is not. Two equal, shorter logs do not rule that out: both may have come from one backup.

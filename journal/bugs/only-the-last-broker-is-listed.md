@@ -26,3 +26,5 @@
 librdkafka's waited out its time-out, and `shoal group list` failed. Both answer at once today. So it was not kept.
 
 To have a stopping broker answer no Metadata would not help, since the last one gives its list before it is told to stop.
+
+Listing the stopped ones only where a request names topics would spare most lists of groups. It was not built: kafka-python lists by whatever metadata it had last, and `CONTRIBUTING.md` allows no guess about a client where Kafka fails the same history.

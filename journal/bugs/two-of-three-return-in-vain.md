@@ -12,7 +12,7 @@
 
 **Found by:** an independent check of the promises.
 
-With half a second between the deaths it showed in three runs of three, and with all three killed at once in five of ten.
+With half a second between the deaths it showed in three runs of three, and with all three killed at once in five of ten. The case now waits until the first is dropped, so it always shows.
 
 Let B be dropped, and A and C then lose power. In one history nothing was written in between. In the other A and C acknowledged a write, and A comes back with its disk from before it. A and B hold the same bytes in both, and the metadata is the same.
 To elect A loses that write in the second, with just one old disk. The requirements rule that promise 5 wins here, as in [wiped-plus-dead-stops](wiped-plus-dead-stops.md).

@@ -18,14 +18,17 @@ from support.requests import in_sync, latest_offset, produce_at, put, readable, 
 from support.rig import FAULT, case, hundred_records, lost
 
 
-@case(ci=True, fails="are up with every record, and take no write", flaky=True)
+@case(ci=True, fails="are up with every record, and take no write")
 def two_of_three_return_in_vain(cluster):
-    """P23. Three replicas without a vote lose power, one of them a moment before the others. It returns with one more, on sound disks."""
+    """P23. Three replicas without a vote lose power, one of them a moment before the others. It returns with one more, on sound disks.
+    In the control all return."""
     eight_brokers(cluster), place_with_configs(cluster, "t", [6, 7, 8])
     assert put(cluster, "t", ONE)
-    first, *others = [6, 7, 8] if FAULT else [8, 7, 6]
-    cluster.end(first), time.sleep(0.5), cluster.end(*others), cluster.reboot(6, 7, 8)
-    cluster.start(6), cluster.start(7)
+    cluster.end(6)
+    assert until(30, lambda: 6 not in in_sync("t")), "it is not dropped"
+    cluster.end(7, 8), cluster.reboot(6, 7, 8)
+    for broker in (6, 7) if FAULT else (6, 7, 8):
+        cluster.start(broker)
     return (
         not put(cluster, "t", ONE, 30) and "two replicas of three are up with every record, and take no write for 30 s"
     )
