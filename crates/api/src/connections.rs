@@ -271,6 +271,10 @@ impl Connections {
         *count
     }
 
+    pub fn answers_in_doubt(&self, id: ConnectionId) -> u8 {
+        self.open.get(&id).map_or(0, |connection| connection.notes.answers_in_doubt)
+    }
+
     pub fn notes(&mut self, id: ConnectionId) -> Option<&mut Notes> {
         self.open.get_mut(&id).map(|connection| &mut *connection.notes)
     }

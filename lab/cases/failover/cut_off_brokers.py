@@ -22,8 +22,8 @@ from support.rig import FAULT, ask, case, host, hundred_records
 from support.stock_clients import WAIT, bootstrap, java_at_the_end, kafkajs
 
 
-def unless_java_writes(cluster, side, job="write"):
-    said = java_at_the_end(cluster, job)
+def unless_java_writes(cluster, side):
+    said = java_at_the_end(cluster, "write")
     cut_leader_off(cluster, side)
     before = said().count("ok")
     assert put(cluster, "t", batch(b"k", b"v")), "the new leader takes no writes"
@@ -42,23 +42,35 @@ def two_cut_off_brokers_keep_their_producers(cluster):
     return unless_java_writes(cluster, [1, 4] if FAULT else [1])
 
 
-@case(fails="wrote nothing", flaky=True)
+@case
 def client_of_a_whole_minority_stays(cluster):
-    """The same cut, and the producer also writes to a partition that only 1 and 4 hold. In the control, 5 holds it too."""
+    """The same cut, and twelve producers also write all the time to a partition that only 1 and 4 hold. In the control,
+    5 holds it too."""
     cluster.segment(5), cluster.grow(5), place(cluster, "t", [1, 2, 3])
     place(cluster, "other", [1, 4] if FAULT else [1, 4, 5])
-    return unless_java_writes(cluster, [1, 4], "write both")
+    said = java_at_the_end(cluster, "write both")
+
+    def writers(since):
+        return len({word for word in said()[since:] if word.startswith("by")})
+
+    assert until(60, lambda: writers(0) == 12), "the clients did not start"
+    cut_leader_off(cluster, [1, 4])
+    before = len(said())
+    until(WAIT, lambda: writers(before) == 12)
+    return writers(before) < 12 and f"{12 - writers(before)} of 12 wrote nothing for {WAIT} s after the failover"
 
 
-@case(fails="wrote nothing", flaky=True)
+@case
 def two_cut_off_brokers_keep_librdkafka(cluster):
-    """The same cut, under a producer of librdkafka whose only seed is broker 4. In the control, 1 is cut off alone."""
+    """The same cut, under 24 producers of librdkafka whose only seed is broker 4. In the control, 1 is cut off alone."""
     cluster.segment(5), cluster.grow(5), place(cluster, "t", [1, 2, 3]), place(cluster, "other", [1, 4, 5])
-    producer = Producer({"bootstrap.servers": host(4)})
-    producer.produce("t", b"first")
-    assert producer.flush(30) == 0, "the client did not start"
-    cut_leader_off(cluster, [1, 4] if FAULT else [1]), producer.produce("t", b"last")
-    return producer.flush(WAIT) and f"librdkafka wrote nothing for {WAIT} s after the failover"
+    producers = [Producer({"bootstrap.servers": host(4), "log_level": 0}) for _ in range(24)]
+    [it.produce("t", b"first") for it in producers]
+    assert not any(it.flush(30) for it in producers), "the clients did not start"
+    cut_leader_off(cluster, [1, 4] if FAULT else [1]), [it.produce("t", b"last") for it in producers]
+    began = time.monotonic()
+    stuck = sum(it.flush(max(0, began + WAIT - time.monotonic())) for it in producers)
+    return stuck and f"{stuck} of 24 wrote nothing for {WAIT} s after the failover"
 
 
 GROUP_READERS = """const [seeds, ...groups] = process.argv.slice(1)

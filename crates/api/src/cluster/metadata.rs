@@ -14,6 +14,7 @@ use shoal_partitions::ReplicaHandle;
 use smallvec::SmallVec;
 use uuid::Uuid;
 
+use super::stopped_leaders::StoppedLeaders;
 use super::{MissingTopics, serves};
 use crate::Api;
 use crate::connections::{Awaited, Reason};
@@ -44,9 +45,8 @@ impl Handler for MetadataRequest {
             writer.i32(0); // throttle time
         }
         let controller = api.controller(image, to.listener);
-        let hides_leaders = !replicas.beyond_a_cut().is_empty()
-            && api.connections.profile(to.connection).asks_again_for_missing_leaders();
-        let cache = api.metadata.of(now.at, to.listener, hides_leaders, replicas);
+        let stopped_leaders = StoppedLeaders::shown_to(to.connection, replicas, &api.connections);
+        let cache = api.metadata.of(now.at, to.listener, stopped_leaders, replicas);
         writer.share(&cache.brokers(header, image));
         if header.version >= 1 {
             writer.i32(controller.0);
@@ -141,7 +141,7 @@ fn asked(request: &MetadataRequest, version: i16) -> Option<BTreeSet<TopicKey>> 
 
 #[derive(Default)]
 pub(crate) struct MetadataCache {
-    pieces: FxHashMap<(Option<&'static str>, bool), Pieces>,
+    pieces: FxHashMap<(Option<&'static str>, StoppedLeaders), Pieces>,
     first_asked: Option<Moment>,
 }
 
@@ -163,7 +163,7 @@ impl MetadataCache {
         &mut self,
         now: Moment,
         listener: Option<&'static str>,
-        hides_leaders: bool,
+        stopped_leaders: StoppedLeaders,
         replicas: &ReplicaHandle,
     ) -> &mut Pieces {
         let beyond_a_cut = replicas.beyond_a_cut();
@@ -173,12 +173,12 @@ impl MetadataCache {
         self.pieces.retain(|_, pieces| pieces.beyond_a_cut == beyond_a_cut && pieces.unheard == unheard);
         let blank = || Pieces {
             listener,
-            hides_leaders,
+            stopped_leaders,
             beyond_a_cut: beyond_a_cut.to_vec(),
             unheard,
             ..Pieces::default()
         };
-        self.pieces.entry((listener, hides_leaders)).or_insert_with(blank)
+        self.pieces.entry((listener, stopped_leaders)).or_insert_with(blank)
     }
 }
 
@@ -186,8 +186,7 @@ impl MetadataCache {
 #[derive(Default)]
 struct Pieces {
     listener: Option<&'static str>,
-    /// Those of partitions that are led in vain.
-    hides_leaders: bool,
+    stopped_leaders: StoppedLeaders,
     /// As when the pieces were made.
     beyond_a_cut: Vec<BrokerId>,
     /// They are not named as leaders, since their runs have probably died in the blackout that this one has come out of.
@@ -266,9 +265,10 @@ impl Pieces {
         begin_topic(writer, None, Some(&topic.name), topic.uuid);
         writer.length(topic.partitions.len());
         topic.partitions.peek_at_each(|index, partition| {
-            // Java would connect here again at once, and so never ask another broker.
-            let is_hidden = self.hides_leaders && replicas.is_led_in_vain(partition);
-            let shown = |leader| (!is_hidden).then(|| gateway.unwrap_or(leader));
+            let shown = |leader| {
+                let named = self.stopped_leaders.in_place_of(leader, partition, replicas);
+                named.filter(|it| self.live.contains(it)).map(|it| gateway.unwrap_or(it))
+            };
             write_partition(writer, index, partition, &self.live, &self.unheard, shown)
         });
     }

@@ -10,6 +10,7 @@ mod list_config_resources;
 mod list_partition_reassignments;
 mod metadata;
 mod missing_topics;
+mod stopped_leaders;
 
 use shoal_base::BrokerId;
 use shoal_kafka_codec::messages::ApiKey;

@@ -1,5 +1,6 @@
 //! Cuts that leave each side with a different story.
 
+use kafka_protocol::messages::{ApiVersionsRequest, MetadataRequest};
 use shoal_base::BrokerId;
 use shoal_sim::{Setup, Sim, ms, script, secs};
 
@@ -72,6 +73,36 @@ fn an_isolated_controller_fences_nobody_once_the_cut_heals() {
             sim.expect_throughout(secs(10), "the other racks are spared", || !has_fenced(sim, &others)).await;
         });
     }
+}
+
+/// `journal/bugs/client-of-a-whole-minority-stays.md`
+#[test]
+fn a_client_that_keeps_asking_brokers_that_are_cut_off_together_is_sent_beyond_the_cut() {
+    apart(async |sim| {
+        let (split, _) = written(sim, "t", &[A, B, BrokerId(1)]).await;
+        let (whole, _) = written(sim, "other", &[A, C]).await;
+        sim.cut(&[A, C], &sim.all_but(&[A, C]));
+        sim.sleep(FAILOVER).await;
+        let mut guesses = std::collections::BTreeSet::new();
+        for _ in 0..24 {
+            let (mut connection, mut named) = (sim.connect(A), Vec::new());
+            let greeting =
+                ApiVersionsRequest::default().with_client_software_name("apache-kafka-java".into());
+            connection.call(&greeting, 3, secs(1)).await.unwrap();
+            let request = MetadataRequest::default().with_topics(None);
+            while let Ok(answer) = connection.call(&request, 12, secs(1)).await {
+                let [of_split, of_whole] = [&split, &whole].map(|partition| {
+                    let topic = answer.topics.iter().find(|it| it.name == Some(partition.topic_name()));
+                    topic.unwrap().partitions[0].leader_id.0
+                });
+                assert_eq!(of_whole, A.0);
+                named.push(of_split);
+            }
+            assert_eq!(named[0], -1, "one that only looks is told no guess");
+            guesses.insert(BrokerId(named.pop().unwrap()));
+        }
+        assert_eq!(guesses, [B, BrokerId(1)].into());
+    });
 }
 
 /// Execution 12.
