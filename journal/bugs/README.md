@@ -3,7 +3,7 @@
 Each has a file that tells how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. A bug's kind is (A) lost data, (B) a wrong answer,
 (C) a crash or hang, (D) a security hole, or (E) another broken promise. What is left of each is under [Known issues](../../docs/known-issues.md).
 
-## Fixed (945)
+## Fixed (948)
 
 - **Lost data:** [a-seed-outvotes-a-survivor](a-seed-outvotes-a-survivor.md), [abandoned-request](abandoned-request.md),
   [another-kafka-brokers-retention-empties-the-copy](another-kafka-brokers-retention-empties-the-copy.md),
@@ -350,8 +350,9 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [bad-sector-ends-a-broker-after-every-start](bad-sector-ends-a-broker-after-every-start.md), [batch-outlasts-link](batch-outlasts-link.md),
   [blocked-log](blocked-log.md), [broken-upgrade-spreads-to-a-broker-that-crashes](broken-upgrade-spreads-to-a-broker-that-crashes.md),
   [busy-partition-hides-a-quiet-ones-end](busy-partition-hides-a-quiet-ones-end.md), [clean-stop-lists-no-brokers](clean-stop-lists-no-brokers.md),
-  [colliding-producer-ids](colliding-producer-ids.md), [compaction-blocks-other-topics](compaction-blocks-other-topics.md),
-  [compaction-of-large-keys](compaction-of-large-keys.md), [concurrent-kafkajs-is-refused-for-good](concurrent-kafkajs-is-refused-for-good.md),
+  [client-of-a-whole-minority-stays](client-of-a-whole-minority-stays.md), [colliding-producer-ids](colliding-producer-ids.md),
+  [compaction-blocks-other-topics](compaction-blocks-other-topics.md), [compaction-of-large-keys](compaction-of-large-keys.md),
+  [concurrent-kafkajs-is-refused-for-good](concurrent-kafkajs-is-refused-for-good.md),
   [concurrent-kafkajs-never-recovers](concurrent-kafkajs-never-recovers.md), [consume-waits-for-ever](consume-waits-for-ever.md),
   [copy-of-a-compacted-topic-has-a-transaction-that-never-ends](copy-of-a-compacted-topic-has-a-transaction-that-never-ends.md),
   [corrupt-file-holds-scrub-and-start](corrupt-file-holds-scrub-and-start.md), [costly-start](costly-start.md),
@@ -410,7 +411,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [new-topics-stall-a-group-with-patterns](new-topics-stall-a-group-with-patterns.md), [new-voter-is-not-answered](new-voter-is-not-answered.md),
   [no-start-without-room](no-start-without-room.md), [nobody-fences](nobody-fences.md), [nobody-freezes](nobody-freezes.md),
   [odd-answer-to-a-deletion-ends-brokers](odd-answer-to-a-deletion-ends-brokers.md), [odd-session-hangs-broker](odd-session-hangs-broker.md),
-  [old-broker-answers-a-detour](old-broker-answers-a-detour.md),
+  [old-broker-answers-a-detour](old-broker-answers-a-detour.md), [old-metadata-bars-a-start](old-metadata-bars-a-start.md),
   [older-sarama-fails-its-transaction-after-an-abort](older-sarama-fails-its-transaction-after-an-abort.md),
   [once-forgotten-kafkajs-fails-send-after-send](once-forgotten-kafkajs-fails-send-after-send.md),
   [one-cut-link-holds-readers-past-the-time-out](one-cut-link-holds-readers-past-the-time-out.md),
@@ -620,11 +621,11 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [two-spells-demote](two-spells-demote.md), [two-waits-add-up](two-waits-add-up.md), [udp-blocked](udp-blocked.md),
   [unopenable-segment-counts-as-full](unopenable-segment-counts-as-full.md), [upgrade-ends-anonymous-producers](upgrade-ends-anonymous-producers.md),
   [upgrade-never-run](upgrade-never-run.md), [upload-lands-behind-its-deletion](upload-lands-behind-its-deletion.md),
-  [upload-outlasts-its-topic](upload-outlasts-its-topic.md), [user-stops-restarts](user-stops-restarts.md),
-  [voter-killed-amid-a-rewrite-is-a-suspect](voter-killed-amid-a-rewrite-is-a-suspect.md), [woken-broker-says-ready](woken-broker-says-ready.md),
-  [wrong-advice](wrong-advice.md), [young-gap](young-gap.md).
+  [upload-outlasts-its-topic](upload-outlasts-its-topic.md), [uploading-deciders-pass-their-budget](uploading-deciders-pass-their-budget.md),
+  [user-stops-restarts](user-stops-restarts.md), [voter-killed-amid-a-rewrite-is-a-suspect](voter-killed-amid-a-rewrite-is-a-suspect.md),
+  [woken-broker-says-ready](woken-broker-says-ready.md), [wrong-advice](wrong-advice.md), [young-gap](young-gap.md).
 
-## Partly fixed (42)
+## Partly fixed (41)
 
 - **Lost data:** [send-straddles-a-gateway-that-returns](send-straddles-a-gateway-that-returns.md),
   [stock-client-repeats-a-deletion-unnoticed](stock-client-repeats-a-deletion-unnoticed.md).
@@ -632,10 +633,10 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [keyless-kafkajs-stores-twice](keyless-kafkajs-stores-twice.md), [list-names-a-transaction-twice](list-names-a-transaction-twice.md),
   [namesakes-of-kafka-python-list-some-groups](namesakes-of-kafka-python-list-some-groups.md),
   [second-given-up-offsets-count](second-given-up-offsets-count.md), [two-histories-still-share-an-epoch](two-histories-still-share-an-epoch.md).
-- **Crashes and hangs:** [client-of-a-whole-minority-stays](client-of-a-whole-minority-stays.md),
-  [full-cluster-cannot-end-a-transaction](full-cluster-cannot-end-a-transaction.md), [full-cluster-stays-full](full-cluster-stays-full.md),
-  [full-restart-hides-the-tail](full-restart-hides-the-tail.md), [leader-dies-just-after-a-blackout](leader-dies-just-after-a-blackout.md),
-  [lost-record-strands-new-copies](lost-record-strands-new-copies.md), [new-leader-forgets-a-shortened-retention](new-leader-forgets-a-shortened-retention.md),
+- **Crashes and hangs:** [full-cluster-cannot-end-a-transaction](full-cluster-cannot-end-a-transaction.md),
+  [full-cluster-stays-full](full-cluster-stays-full.md), [full-restart-hides-the-tail](full-restart-hides-the-tail.md),
+  [leader-dies-just-after-a-blackout](leader-dies-just-after-a-blackout.md), [lost-record-strands-new-copies](lost-record-strands-new-copies.md),
+  [new-leader-forgets-a-shortened-retention](new-leader-forgets-a-shortened-retention.md),
   [probe-ends-consumers-of-kafkajs](probe-ends-consumers-of-kafkajs.md), [producer-ids-run-out](producer-ids-run-out.md),
   [rebalance-stands-five-minutes](rebalance-stands-five-minutes.md), [start-is-refused-for-good](start-is-refused-for-good.md),
   [two-replicas-stop-the-charts-upgrade](two-replicas-stop-the-charts-upgrade.md).
@@ -691,14 +692,14 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [restless-producer-of-kafka-stops-cuts](restless-producer-of-kafka-stops-cuts.md),
   [slow-journal-costs-a-follower-its-place](slow-journal-costs-a-follower-its-place.md), [stock-clients-wait-a-minute](stock-clients-wait-a-minute.md).
 
-## No test shows these yet (21)
+## No test shows these yet (19)
 
 - **Wrong answers:** [replicas-of-0-4-0-stay-wrong](replicas-of-0-4-0-stay-wrong.md).
 - **Crashes and hangs:** [groups-stand-amid-dense-faults](groups-stand-amid-dense-faults.md),
   [groups-wait-long-under-repeated-faults](groups-wait-long-under-repeated-faults.md),
   [late-messages-put-off-elections-after-an-adoption](late-messages-put-off-elections-after-an-adoption.md),
-  [old-metadata-bars-a-start](old-metadata-bars-a-start.md), [returned-rack-stays-behind-at-full-size](returned-rack-stays-behind-at-full-size.md),
-  [starved-writes-expire](starved-writes-expire.md), [transaction-after-an-abort-can-fail](transaction-after-an-abort-can-fail.md),
+  [returned-rack-stays-behind-at-full-size](returned-rack-stays-behind-at-full-size.md), [starved-writes-expire](starved-writes-expire.md),
+  [transaction-after-an-abort-can-fail](transaction-after-an-abort-can-fail.md),
   [transactions-of-librdkafka-fail-untraced](transactions-of-librdkafka-fail-untraced.md).
 - **Security holes:** [flood-sidelines-a-broker](flood-sidelines-a-broker.md).
 - **Other broken promises:** [calm-cluster-is-not-calm](calm-cluster-is-not-calm.md), [controller-begins-many-timelines](controller-begins-many-timelines.md),
@@ -706,8 +707,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [follower-leaves-as-its-leader-is-demoted](follower-leaves-as-its-leader-is-demoted.md),
   [four-tests-fail-on-a-starved-machine](four-tests-fail-on-a-starved-machine.md), [leader-that-two-cannot-reach-stays](leader-that-two-cannot-reach-stays.md),
   [rare-seeds-stall](rare-seeds-stall.md), [three-cases-failed-once-on-a-busy-machine](three-cases-failed-once-on-a-busy-machine.md),
-  [uncommitted-batch-stays-in-a-shared-file](uncommitted-batch-stays-in-a-shared-file.md),
-  [uploading-deciders-pass-their-budget](uploading-deciders-pass-their-budget.md).
+  [uncommitted-batch-stays-in-a-shared-file](uncommitted-batch-stays-in-a-shared-file.md).
 
 ## Faults of client libraries (5)
 
