@@ -3,7 +3,7 @@
 Each has a file that tells how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. A bug's kind is (A) lost data, (B) a wrong answer,
 (C) a crash or hang, (D) a security hole, or (E) another broken promise. What is left of each is under [Known issues](../../docs/known-issues.md).
 
-## Fixed (900)
+## Fixed (902)
 
 - **Lost data:** [a-seed-outvotes-a-survivor](a-seed-outvotes-a-survivor.md), [abandoned-request](abandoned-request.md),
   [another-kafka-brokers-retention-empties-the-copy](another-kafka-brokers-retention-empties-the-copy.md),
@@ -71,6 +71,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [keep-deletes-the-newer-of-two-backups](keep-deletes-the-newer-of-two-backups.md), [keyless-kafkajs-loses-records](keyless-kafkajs-loses-records.md),
   [killed-in-recovery](killed-in-recovery.md), [lagging-follower-of-kafka-hides-confirmed-output](lagging-follower-of-kafka-hides-confirmed-output.md),
   [last-count-of-frames-is-lost](last-count-of-frames-is-lost.md), [last-decision-goes-unseen](last-decision-goes-unseen.md),
+  [last-delivery-follows-another-bad-job](last-delivery-follows-another-bad-job.md),
   [last-releases-tool-promotes-past-the-safe-commit](last-releases-tool-promotes-past-the-safe-commit.md),
   [last-second-cut-without-alarm](last-second-cut-without-alarm.md), [last-write-damaged](last-write-damaged.md),
   [late-abort-through-haproxy-tears-a-confirmed-commit](late-abort-through-haproxy-tears-a-confirmed-commit.md), [late-mount](late-mount.md),
@@ -408,6 +409,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [proxy-never-asks-the-last-broker](proxy-never-asks-the-last-broker.md), [raise-keeps-a-users-transaction-topic](raise-keeps-a-users-transaction-topic.md),
   [rebuild-fills-all](rebuild-fills-all.md), [recompression-takes-gigabytes](recompression-takes-gigabytes.md),
   [refused-metadata-ends-a-transactional-kafkajs](refused-metadata-ends-a-transactional-kafkajs.md),
+  [renamed-librdkafka-hangs-after-a-blackout](renamed-librdkafka-hangs-after-a-blackout.md),
   [reopened-transaction-stops-every-reader](reopened-transaction-stops-every-reader.md), [reset-handshake](reset-handshake.md),
   [restart-fails-the-transaction-after-an-abort](restart-fails-the-transaction-after-an-abort.md),
   [restarted-broker-is-never-linked](restarted-broker-is-never-linked.md), [resting-follower-keeps-writes-waiting](resting-follower-keeps-writes-waiting.md),
@@ -624,11 +626,10 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [refused-voter-cannot-stand-in](refused-voter-cannot-stand-in.md), [two-of-three-return-in-vain](two-of-three-return-in-vain.md),
   [wiped-plus-dead-stops](wiped-plus-dead-stops.md).
 
-## There was no time for these (51)
+## There was no time for these (50)
 
 - **Lost data:** [clone-with-its-memory-is-the-original](clone-with-its-memory-is-the-original.md),
   [given-up-change-undoes-a-later-one](given-up-change-undoes-a-later-one.md),
-  [last-delivery-follows-another-bad-job](last-delivery-follows-another-bad-job.md),
   [position-without-an-epoch-skips-new-records](position-without-an-epoch-skips-new-records.md),
   [reverted-machine-stays-trusted](reverted-machine-stays-trusted.md), [rollback-unseen](rollback-unseen.md),
   [send-straddles-a-gateway-that-returns](send-straddles-a-gateway-that-returns.md),
@@ -666,7 +667,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [topic-replicas-pins-two-replicas-to-one-rack](topic-replicas-pins-two-replicas-to-one-rack.md),
   [topic-replicas-takes-back-a-leave-to-stop](topic-replicas-takes-back-a-leave-to-stop.md), [upload-outlasts-its-topic](upload-outlasts-its-topic.md).
 
-## No test shows these yet (35)
+## No test shows these yet (34)
 
 - **Lost data:** [backup-of-the-last-second-passes-for-a-move](backup-of-the-last-second-passes-for-a-move.md),
   [stale-majority-on-zookeeper-misleads-a-mirror](stale-majority-on-zookeeper-misleads-a-mirror.md).
@@ -681,8 +682,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [groups-stand-amid-dense-faults](groups-stand-amid-dense-faults.md), [groups-wait-long-under-repeated-faults](groups-wait-long-under-repeated-faults.md),
   [late-messages-put-off-elections-after-an-adoption](late-messages-put-off-elections-after-an-adoption.md),
   [old-metadata-bars-a-start](old-metadata-bars-a-start.md), [returned-rack-stays-behind-at-full-size](returned-rack-stays-behind-at-full-size.md),
-  [starved-writes-expire](starved-writes-expire.md), [transaction-after-an-abort-can-fail](transaction-after-an-abort-can-fail.md),
-  [transactions-of-librdkafka-fail-untraced](transactions-of-librdkafka-fail-untraced.md),
+  [starved-writes-expire](starved-writes-expire.md), [transactions-of-librdkafka-fail-untraced](transactions-of-librdkafka-fail-untraced.md),
   [two-replicas-stop-the-charts-upgrade](two-replicas-stop-the-charts-upgrade.md).
 - **Security holes:** [flood-sidelines-a-broker](flood-sidelines-a-broker.md).
 - **Other broken promises:** [arriving-replica-seems-to-differ](arriving-replica-seems-to-differ.md), [calm-cluster-is-not-calm](calm-cluster-is-not-calm.md),
@@ -694,11 +694,12 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [uncommitted-batch-stays-in-a-shared-file](uncommitted-batch-stays-in-a-shared-file.md),
   [uploading-deciders-pass-their-budget](uploading-deciders-pass-their-budget.md).
 
-## Faults of client libraries (5)
+## Faults of client libraries (6)
 
 - **Wrong answers:** [concurrent-kafkajs-stores-twice](concurrent-kafkajs-stores-twice.md),
   [kafka-go-reads-markers-as-records](kafka-go-reads-markers-as-records.md), [librdkafka-rereads](librdkafka-rereads.md).
-- **Crashes and hangs:** [abort-of-librdkafka-hangs-after-a-reset](abort-of-librdkafka-hangs-after-a-reset.md), [librdkafka-deadlock](librdkafka-deadlock.md).
+- **Crashes and hangs:** [abort-of-librdkafka-hangs-after-a-reset](abort-of-librdkafka-hangs-after-a-reset.md), [librdkafka-deadlock](librdkafka-deadlock.md),
+  [transaction-after-an-abort-can-fail](transaction-after-an-abort-can-fail.md).
 
 ## Limits that no broker can lift (6)
 

@@ -13,4 +13,7 @@ The first form compared the ages of the two connections. It missed a producer th
 
 **The tests.** The case, and `crates/api/tests/api/transaction_coordinator/late.rs`.
 
-**The cost.** Such a start may take 500 ms longer. A proxy that keeps the socket open for longer still passes the probe.
+**Behind a proxy.** One that keeps the socket open passes the probe. So such a start is now also refused once, with COORDINATOR_LOAD_IN_PROGRESS, since nobody repeats what was given up. The test is `nor_does_one_that_a_proxy_has_kept_over_an_open_socket_unless_it_comes_again`.
+KafkaJS is only probed, as for its other requests.
+
+**The cost.** Such a start may take 500 ms and one retry longer.

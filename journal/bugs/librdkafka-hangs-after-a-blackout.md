@@ -49,4 +49,4 @@ open transaction has not been heard from, a connection with that checksum which 
 Four tests in `transaction_coordinator/hang_ups.rs` hold the rule and whom it spares.
 
 **The cost.** The producer goes on up to 1.5 s after its group has a coordinator again. If it has died instead, a silent connection of the same software on its machine may be closed, five times in all.
-Behind several proxies, a new connection may come from another address, and is then not recognised. Neither is a wrapper that hides the library's name. The hang was not tried against Kafka.
+Behind several proxies, a new connection may come from another address, and is then not recognised. The hang was not tried against Kafka.

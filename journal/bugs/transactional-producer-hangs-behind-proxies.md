@@ -4,16 +4,21 @@
 
 **Feature:** transactions. **Title:** A transactional librdkafka can hang behind proxies after a blackout.
 
-**What is left:** After a blackout, a transactional librdkafka can hang behind several proxies, or under a wrapper that hides its name.
+**What is left:** After a blackout, a transactional librdkafka can hang if its new connection comes from another address, as behind several proxies. Restart it.
 
 **Met:** in one fault.
 
-**Test:** `transactional-producer-hangs-behind-proxies`.
+**Test:** `transactional_producer_hangs_behind_proxies`.
 
 **Found by:** an independent check of 0.3.0. It read the journal and the code.
 
-**Cause:** The transactional producer can still hang for good behind several proxies, or under a wrapper that hides the library's name.
+**How it showed.** In the test its new connection is not [hung up on](librdkafka-hangs-after-a-blackout.md). No real proxy was tried.
 
-**A fix to try:** Know it by its user and transactional id, and not by address and name.
+**The cause.** The waiting producer does not say who it is, so its coordinator goes by its address and software. [A hidden name](renamed-librdkafka-hangs-after-a-blackout.md) no longer matters.
 
-**How it showed.** A producer with another `client.software.name` and version committed nothing for 30 s after a blackout, in a Healthy cluster. Under its own name it goes on. The case does not try proxies.
+| Option | Why it was not built |
+|---|---|
+| Leave the address out | After a blackout every idle client of that version looks like it. They would use up its five hang-ups, and [suffer them](innocent-connections-are-closed.md). |
+| Close the connection over which it asked for its coordinator, which does name it | That is often a bootstrap connection, which the client closes itself within milliseconds. |
+
+**A fix to try.** Where the client id is not the default, take it in place of the address.

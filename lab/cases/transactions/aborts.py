@@ -335,6 +335,33 @@ def abort_of_librdkafka_stalls_the_next_transaction(cluster):
             return f"transaction {number} stands for {took:.0f} s in a healthy cluster, and so do committed readers"
 
 
+@case(fails="transactions that follow an abort fail")
+def transaction_after_an_abort_can_fail(cluster):
+    """P59. With no fault, librdkafka aborts a few milliseconds after its last write, and then commits a transaction. In the
+    control it flushes before the abort."""
+    cluster.grow(3), cluster.create("t", "--partitions 30")
+    settings = {"bootstrap.servers": server_list(cluster), "transactional.id": "biller", "log_level": 0}
+
+    def write():
+        biller.begin_transaction()
+        [biller.produce("t", "x", partition=partition) for partition in range(30)]
+
+    end, number, biller = time.monotonic() + 90, 0, None
+    while time.monotonic() < end:
+        if biller is None:
+            (biller := Producer(settings | {"transaction.timeout.ms": 15000})).init_transactions(60)
+        write(), time.sleep((number := number + 1) % 97 / 10000) if FAULT else biller.flush(20)
+        try:
+            biller.abort_transaction(100)
+        except KafkaException:  # Kafka ends the producer if the abort is of nothing.
+            biller = None
+            continue
+        try:
+            write(), biller.commit_transaction(100)
+        except KafkaException as error:
+            return f"transactions that follow an abort fail, the first with {error.args[0].name()} after {number}"
+
+
 @case
 def new_coordinator_lets_an_aborted_write_in(cluster):
     """X2. Librdkafka cannot reach the leader of t, and aborts. Its next transaction writes only to another topic. The coordinator

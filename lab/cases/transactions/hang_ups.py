@@ -112,8 +112,8 @@ def librdkafka_hangs_after_a_blackout(cluster):
     return hangs_after_a_blackout(cluster, {} if FAULT else {"metadata.recovery.strategy": "none"})
 
 
-@case(fails="it has committed nothing for 30 s", flaky=True)
-def transactional_producer_hangs_behind_proxies(cluster):
+@case
+def renamed_librdkafka_hangs_after_a_blackout(cluster):
     """P59. The same, under a wrapper that hides the library's name. The control does not hide it."""
     hidden = {"client.software.name": "other", "client.software.version": "1"}
     return hangs_after_a_blackout(cluster, hidden if FAULT else {})

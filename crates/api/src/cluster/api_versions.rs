@@ -38,7 +38,7 @@ impl Handler for ApiVersionsRequest {
                 None
             }
         };
-        if api.connections.profile(call.to.connection).searches_only_on_disconnect()
+        if api.connections.profile(call.to.connection).may_search_only_on_disconnect()
             && let Some(origin) = api.connections.origin(call.to.connection)
         {
             api.transactions.hang_ups.handle_greeting(

@@ -60,6 +60,8 @@ pub(crate) struct ClientProfile {
     is_sarama: bool,
     is_franz_go: bool,
     is_kafka_python: bool,
+    /// Its software has a name that is none of those, as a wrapper may give it.
+    has_own_name: bool,
 }
 
 /// How the client of one fetch behaves.
@@ -101,6 +103,9 @@ impl ClientProfile {
         self.is_franz_go |= name == "kgo";
         self.is_kafka_python |= name == "kafka-python";
         self.is_librdkafka |= is_greeting_of_librdkafka(greeting);
+        let is_known =
+            self.is_java || self.is_sarama || self.is_franz_go || self.is_kafka_python || self.is_librdkafka;
+        self.has_own_name |= !name.is_empty() && !is_known;
     }
 }
 
@@ -220,8 +225,7 @@ impl ClientProfile {
     /// Franz-go takes an orderly close in place of its first answer for a missing login, and gives up. It retries after a reset.
     /// Programs may give it another name.
     pub fn may_blame_settings_for_first_close(self) -> bool {
-        self.has_named_software
-            && !(self.is_java || self.is_librdkafka || self.is_sarama || self.is_kafka_python)
+        self.is_franz_go || self.has_own_name
     }
 
     /// Librdkafka asks again for only those committed offsets that it is told are unstable. If its assignment has changed
@@ -251,8 +255,13 @@ impl ClientProfile {
     }
 
     /// Librdkafka looks for a coordinator that it has dropped only when one of its connections opens or closes.
-    pub fn searches_only_on_disconnect(self) -> bool {
-        self.is_librdkafka
+    pub fn may_search_only_on_disconnect(self) -> bool {
+        self.is_librdkafka || self.has_own_name
+    }
+
+    /// Of an addition to a transaction. Librdkafka has only version 0, which no other library of its age uses.
+    pub fn searches_only_on_disconnect(self, version: i16) -> bool {
+        self.is_librdkafka || self.has_own_name && version == 0
     }
 
     /// Since 2.10 it then also leaves a group's coordinator that is no longer listed.

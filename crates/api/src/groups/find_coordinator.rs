@@ -60,12 +60,12 @@ impl Handler for FindCoordinatorRequest {
         } else {
             let Coordinator { node_id, host, port, error_code, error_message, .. } = answer(self.key.clone());
             let client = api.connections.profile(to.connection);
-            if kind == TRANSACTION && error_code == 0 && client.searches_only_on_disconnect() {
+            if kind == TRANSACTION && error_code == 0 && client.may_search_only_on_disconnect() {
                 tell_of_search(now, replicas, &self.key);
             }
             if kind == GROUP
                 && error_code == 0
-                && client.searches_only_on_disconnect()
+                && client.may_search_only_on_disconnect()
                 && let Some(notes) = api.connections.notes(to.connection)
             {
                 notes.referred_to = Some(shoal_base::BrokerId(node_id.0));

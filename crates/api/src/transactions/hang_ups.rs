@@ -17,7 +17,7 @@ use shoal_transactions::{ExpectedOffsets, Fingerprint, Question};
 
 use crate::ConnectionId;
 use crate::alarms::Alarms;
-use crate::connections::{Connections, Reason};
+use crate::connections::{Connections, Reason, Responder};
 
 /// It is over the second that the client leaves between two searches.
 const PATIENCE: Duration = Duration::from_millis(1500);
@@ -28,7 +28,7 @@ const REMEMBERED_FOR: Duration = Duration::from_hours(1);
 
 #[derive(Default)]
 pub(crate) struct HangUps {
-    /// The connections of librdkafka.
+    /// The connections that may be librdkafka's.
     clients: BTreeMap<ConnectionId, Client>,
     /// By transactional id, from AddOffsetsToTxn until the producer ends the transaction or is replaced.
     producers: BTreeMap<Arc<str>, Producer>,
@@ -90,7 +90,7 @@ impl Producer {
 }
 
 impl HangUps {
-    /// For a client that [searches only on a disconnect](crate::connections::ClientProfile::searches_only_on_disconnect).
+    /// For a client that [may search only on a disconnect](crate::connections::ClientProfile::may_search_only_on_disconnect).
     pub fn handle_greeting(
         &mut self,
         now: Moment,
@@ -111,8 +111,10 @@ impl HangUps {
     }
 
     /// `None` for other clients than librdkafka.
-    pub fn fingerprint(&self, connection: ConnectionId) -> Option<Fingerprint> {
-        self.clients.get(&connection).map(|client| client.fingerprint)
+    pub fn fingerprint(&self, addition: &Responder, connections: &Connections) -> Option<Fingerprint> {
+        let waits =
+            connections.profile(addition.connection).searches_only_on_disconnect(addition.header.version);
+        self.clients.get(&addition.connection).filter(|_| waits).map(|client| client.fingerprint)
     }
 
     pub fn expect_offsets(&mut self, expected: ExpectedOffsets) {

@@ -94,7 +94,9 @@ impl Api {
                     Step::Offsets { group, topics, .. } if is_connection_old && may_mean_another => {
                         Some(checksum(group, topics))
                     }
-                    Step::Add { id } | Step::End { id } if is_connection_old && !keeps_socket => {
+                    Step::Start { id } | Step::Add { id } | Step::End { id }
+                        if is_connection_old && !keeps_socket =>
+                    {
                         Some(crc32c(id.as_bytes()))
                     }
                     Step::Offsets { group, topics, .. } if keeps_socket => Some(checksum(group, topics)),

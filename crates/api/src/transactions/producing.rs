@@ -30,15 +30,13 @@ impl Handler for InitProducerIdRequest {
         self.transactional_id.as_ref().map(|id| Step::Start { id })
     }
 
+    fn ask_to_repeat(self: Box<Self>, api: &mut Api, to: Responder) {
+        api.connections.respond(to, &started(ASK_AGAIN.code(), NO_PRODUCER));
+    }
+
     /// A producer without transactions that already has an id gets a new one, as it does from Kafka.
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
         let owner = api.connections.producer_owner(call.to.connection);
-        let response = |code, ProducerEpoch { id, epoch }| {
-            InitProducerIdResponse::default()
-                .with_error_code(code)
-                .with_producer_id(id.into())
-                .with_producer_epoch(epoch)
-        };
         let id = match self.transactional_id.as_deref() {
             _ if (self.producer_id.0 == -1) != (self.producer_epoch == -1) => Err(ErrorCode::InvalidRequest),
             Some(id) if id.is_empty() => Err(ErrorCode::InvalidRequest),
@@ -47,7 +45,7 @@ impl Handler for InitProducerIdRequest {
                 let was =
                     Some(producer(self.producer_id, self.producer_epoch)).filter(|&was| was != NO_PRODUCER);
                 let question = Question::Init { owner, timeout, was, arrived: api.groups.sender.arrived };
-                return api.ask_for_producer(call, id, question, 4, response);
+                return api.ask_for_producer(call, id, question, 4, started);
             }
             None => api
                 .transactions
@@ -56,11 +54,18 @@ impl Handler for InitProducerIdRequest {
                 .ok_or(ErrorCode::CoordinatorLoadInProgress),
         };
         let response = match id {
-            Ok(id) => response(0, ProducerEpoch { id, epoch: 0 }),
-            Err(error) => response(error.code(), NO_PRODUCER),
+            Ok(id) => started(0, ProducerEpoch { id, epoch: 0 }),
+            Err(error) => started(error.code(), NO_PRODUCER),
         };
         api.connections.respond(call.to, &response);
     }
+}
+
+fn started(code: i16, ProducerEpoch { id, epoch }: ProducerEpoch) -> InitProducerIdResponse {
+    InitProducerIdResponse::default()
+        .with_error_code(code)
+        .with_producer_id(id.into())
+        .with_producer_epoch(epoch)
 }
 
 impl Handler for AddPartitionsToTxnRequest {
@@ -95,7 +100,7 @@ impl Handler for AddPartitionsToTxnRequest {
             return api.connections.respond(call.to, &added(&named, codes));
         }
         let producer = producer(self.v3_and_below_producer_id, self.v3_and_below_producer_epoch);
-        let fingerprint = api.transactions.hang_ups.fingerprint(call.to.connection);
+        let fingerprint = api.transactions.hang_ups.fingerprint(&call.to, &api.connections);
         let (id, question) =
             (&self.v3_and_below_transactional_id, Question::Add { producer, partitions, fingerprint });
         api.ask_for_producer(call, id, question, 2, move |code, _| added(&named, std::iter::repeat(code)));
@@ -142,7 +147,7 @@ impl Handler for AddOffsetsToTxnRequest {
         let question = Question::Add {
             producer: producer(self.producer_id, self.producer_epoch),
             partitions: [home].into(),
-            fingerprint: api.transactions.hang_ups.fingerprint(call.to.connection),
+            fingerprint: api.transactions.hang_ups.fingerprint(&call.to, &api.connections),
         };
         api.ask_for_producer(call, &self.transactional_id, question, 2, move |code, _| response(code));
     }

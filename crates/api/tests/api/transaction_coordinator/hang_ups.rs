@@ -159,3 +159,27 @@ fn an_abort_of_nothing_succeeds_unless_it_may_mean_a_committed_transaction() {
     let successor = Producer::new(cluster, Explicit);
     assert_eq!(abort(cluster, successor), Ok(()));
 }
+
+#[test]
+fn under_another_name_it_is_known_by_its_version() {
+    for (version, is_hung_up_on) in [(0, true), (3, false)] {
+        let mut cluster = cluster();
+        let producer = Producer::new(&mut cluster, Explicit);
+        let client = greeted(&mut cluster, "wrapper");
+        assert_eq!(cluster.call(client, version, &producer.adding_offsets()).error_code, 0);
+        cluster.hand_over(cluster.home(), Some(1));
+        let returned = greeted(&mut cluster, "wrapper");
+        assert_eq!(is_closed_within(&mut cluster, returned, 1600), is_hung_up_on);
+    }
+}
+
+/// `journal/bugs/transactional-producer-hangs-behind-proxies.md`
+#[test]
+#[should_panic(expected = "nothing makes it look for its coordinator")]
+fn transactional_producer_hangs_behind_proxies() {
+    let (mut cluster, ..) = about_to_send_offsets(LIBRDKAFKA);
+    cluster.hand_over(cluster.home(), Some(1));
+    let returned = cluster.connect_from(1, std::net::SocketAddr::from(([127, 0, 0, 2], 1)).into());
+    cluster.call(returned, 3, &ApiVersionsRequest::default().with_client_software_name(LIBRDKAFKA.into()));
+    assert!(is_closed_within(&mut cluster, returned, 8000), "nothing makes it look for its coordinator");
+}

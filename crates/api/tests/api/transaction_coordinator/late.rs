@@ -68,6 +68,22 @@ fn a_late_start_fences_nobody() {
 }
 
 #[test]
+fn nor_does_one_that_a_proxy_has_kept_over_an_open_socket_unless_it_comes_again() {
+    let cluster = &mut cluster();
+    let kept = cluster.greet_as(0, "apache-kafka-java");
+    let mut producer = Producer::new(cluster, Implicit);
+    let mut start = |cluster: &mut Cluster| {
+        producer.write(cluster, 0).unwrap();
+        cluster.send(kept, 5, &init(None));
+        cluster.wait(1000);
+        let told = outcome(cluster.receive::<InitProducerIdRequest>(kept, 5).unwrap().error_code);
+        (told, producer.end(cluster, true))
+    };
+    assert_eq!(start(cluster), (Err(CoordinatorLoadInProgress), Ok(())));
+    assert_eq!(start(cluster), (Ok(()), Err(ProducerFenced)));
+}
+
+#[test]
 fn kafkajs_commits_over_a_connection_that_is_older_than_its_coordinator_unless_it_has_closed_that() {
     for is_closed in [false, true] {
         let cluster = &mut cluster();
