@@ -9,23 +9,27 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::io::{self, ErrorKind};
 use std::mem;
-use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use rustc_hash::FxHashSet;
-use shoal_base::{Moment, Offset, PartitionId, Threshold, threshold};
+use shoal_base::{Moment, PartitionId, Threshold, threshold};
 use shoal_disk::{Disk, Reserve, is_full};
 
 use crate::bookmark::Bookmark;
 use crate::bundle::{self, Bundle, Unbundling, View};
 use crate::checkpoint::{self, Checkpoint};
-use crate::segment::{FileId, Piece, Segment, Slices, WriteBack, blames_the_file, make_holes};
+use crate::segment::{FileId, Holes, Piece, Segment, Slices, WriteBack, blames_the_file};
 use crate::sync_watermark::SyncWatermark;
 use crate::trouble::Trouble;
-use crate::wal::{Border, Wipe};
+use crate::wal::{Border, SharedFile, Wipe};
 
 const CHECKPOINT_STEPS_A_ROUND: Threshold<usize> =
     threshold!("storage: steps of a checkpoint in a round", 16, 1);
+/// A checkpoint with more files, as after an erasure among many logs, syncs some at once. That delays writers more.
+const MOST_SYNCED_SINGLY: Threshold<usize> =
+    threshold!("storage: files that a checkpoint syncs one by one", 4096, 2);
+const SYNCED_TOGETHER: usize = 32;
 const RETRY: Duration = Duration::from_millis(500);
 /// So many rounds in a row may fail with an error that blames a file, which takes ten seconds.
 const MOST_REFUSALS: u32 = 20;
@@ -36,8 +40,8 @@ pub(crate) enum Garbage {
     File(String),
     /// What a closed segment's file holds beyond this size.
     End(FileId, u64),
-    /// What these batches of a segment take in shared files. Recovery must no longer replay them.
-    SharedBatches(Segment, Range<Offset>),
+    /// What some segments' batches take in this shared file. Recovery must no longer replay that.
+    SharedBatches(Arc<Holes>, SharedFile),
 }
 
 impl Garbage {
@@ -47,10 +51,8 @@ impl Garbage {
 
     pub fn partition(&self) -> Option<PartitionId> {
         match self {
-            Self::Segment(file) | Self::End(file, _) | Self::SharedBatches(Segment { file, .. }, _) => {
-                Some(file.partition)
-            }
-            Self::File(_) => None,
+            Self::Segment(file) | Self::End(file, _) => Some(file.partition),
+            Self::File(_) | Self::SharedBatches(..) => None,
         }
     }
 }
@@ -64,7 +66,7 @@ enum Step {
     /// Cuts a file to this size.
     Shrink(&'static str, u64),
     Wipe(Wipe),
-    Sync(String),
+    Sync(Vec<String>),
     SyncNames,
     Bookmark(Bookmark),
     /// A checkpoint may hold frames that found no room, and writes are then acknowledged on it.
@@ -277,8 +279,10 @@ impl Background {
         let (copies, is_padded) = (vec![1 - self.first_copy, self.first_copy], border.wipes.is_some());
         let save =
             Step::Save { logs, bytes: Vec::new(), copies, is_padded, before: bundle, named: BTreeSet::new() };
-        self.checkpoint =
-            unsynced.into_iter().map(Step::Sync).chain([Step::SyncNames, save, sync_watermark]).collect();
+        let together = if unsynced.len() > MOST_SYNCED_SINGLY.get() { SYNCED_TOGETHER } else { 1 };
+        let unsynced = Vec::from_iter(unsynced);
+        let syncs = unsynced.chunks(together).map(|names| Step::Sync(names.to_vec()));
+        self.checkpoint = syncs.chain([Step::SyncNames, save, sync_watermark]).collect();
         self.checkpoint.extend(border.wipes.into_iter().flatten().map(Step::Wipe));
         self.checkpoint.extend(border.kept_bytes.map(|size| Step::Shrink(border.freed, size)));
     }
@@ -390,7 +394,8 @@ impl Step {
         match self {
             Self::Write(piece) => format!("{} or its index", piece.file.log_name()),
             Self::Bundle(bundle, _) => bundle.name(),
-            Self::Create(name) | Self::Sync(name) => name.clone(),
+            Self::Create(name) => name.clone(),
+            Self::Sync(names) => names.join(" or "),
             Self::Shrink(name, _) | Self::Wipe(Wipe { name, .. }) => (*name).to_owned(),
             Self::Save { .. } => "the checkpoint".to_owned(),
             Self::Remove(_) | Self::SyncNames | Self::Bookmark(_) | Self::SyncWatermark(..) => {
@@ -420,8 +425,8 @@ impl Step {
                 .open_existing(&file.log_name())
                 .and_then(|file| file.resize(*size))
                 .or_else(unless_corrupt),
-            Self::Remove(Garbage::SharedBatches(segment, offsets)) => {
-                make_holes(disk, *segment, offsets.clone());
+            Self::Remove(Garbage::SharedBatches(holes, file)) => {
+                holes.make_in(disk, *file);
                 Ok(())
             }
             Self::Remove(Garbage::Segment(file)) => {
@@ -438,10 +443,13 @@ impl Step {
                 file.sync().map_err(Trouble::Fatal)
             }
             Self::Wipe(wipe) => wipe.run(disk),
-            Self::Sync(name) => match disk.disk.open_existing(name) {
-                Ok(file) => file.sync().map_err(Trouble::Fatal),
-                Err(error) => unless_gone(error),
-            },
+            Self::Sync(names) => {
+                let mut files = Vec::new();
+                for name in names {
+                    disk.disk.open_existing(name).map(|file| files.push(file)).or_else(unless_gone)?;
+                }
+                disk.disk.sync_together(&files).map_err(Trouble::Fatal)
+            }
             Self::SyncNames => disk.sync_names().map_err(Trouble::Fatal),
             Self::Bookmark(bookmark) => {
                 bookmark.write(disk);

@@ -60,6 +60,8 @@ reasons! {
     AuditLogFull = "audit_log_full",
     /// A leader to which this broker had passed its requests on has hung up.
     LeaderHungUp = "leader_hung_up",
+    /// The client may still fetch at its former gateway, and ends that after a close.
+    GatewayChanged = "gateway_changed",
 }
 
 impl Reason {
@@ -70,6 +72,8 @@ impl Reason {
             LoginUndecided | RightsUnconfirmed | StaleMetadata | CutOff | CutOffAtStart | Misrouted
             | LateRequest | ProducerMoved | CoordinatorLost | SplitSend | ErrorOverlooked
             | BrokerOverlooked | AuditLogFull | LeaderHungUp => true,
+            // KafkaJS drops a broker only after an orderly close.
+            GatewayChanged => false,
             Gone
             | NotLoggedIn
             | LoginFailed

@@ -3,7 +3,7 @@ use shoal_kafka_codec::ErrorCode;
 use shoal_kafka_codec::messages::{
     ApiVersionsRequest, InitProducerIdRequest, ProduceRequest, ProduceResponse,
 };
-use shoal_metadata::{Operation, Record, Registration, ResourceKind, Settings};
+use shoal_metadata::{Mirror, Operation, Record, Registration, ResourceKind, Settings};
 use shoal_records::Codec;
 
 use crate::cluster::{Client, Cluster, TOPIC, partition, registration};
@@ -97,7 +97,8 @@ fn a_repeated_batch_gets_its_first_offset_and_a_gap_is_refused() {
 fn a_gap_can_be_retried_until_it_has_lasted() {
     let mut cluster = Cluster::new(1);
     let client = cluster.connect(0);
-    let sequence = Sequence { producer: 1, epoch: 0, first: 1, last: 1 };
+    assert_eq!(write_numbered(&mut cluster, client, 0), (0, 0));
+    let sequence = Sequence { producer: 1, epoch: 0, first: 2, last: 2 };
     let request = produce(&[(0, &batch(&[1], 5, Codec::None, Some(sequence)))]);
     let write_after = |milliseconds| {
         cluster.wait(milliseconds);
@@ -158,7 +159,7 @@ fn java_is_told_of_a_gap_at_once_after_a_batch_was_refused_for_good() {
         let codes =
             [(0, 0, 5), (0, 2, 5), (0, 1, 2 << 20), (1, 1, 5), (2, 0, 5)].map(|(epoch, first, bytes)| {
                 let batch = batch(
-                    &[1],
+                    &[1 + i64::from(epoch)],
                     bytes,
                     Codec::None,
                     Some(Sequence { producer: 1, epoch, first, last: first }),
@@ -279,15 +280,34 @@ fn a_base_timestamp_beyond_the_limit_is_refused_although_no_record_has_it() {
     }
 }
 
-/// `journal/bugs/new-epoch-stores-twice.md`. The same bytes may be a second record, which must not be dropped.
+/// `journal/bugs/new-epoch-stores-twice.md`. The same bytes may be a second record, which must not be dropped, or a retry.
 #[test]
-fn the_same_records_in_a_new_epoch_are_a_new_write() {
+fn a_new_epoch_that_begins_with_a_record_of_the_last_is_refused_and_an_equal_one_of_another_time_is_stored() {
+    for timestamps in ["CreateTime", "LogAppendTime"] {
+        let mut cluster = Cluster::new(1);
+        cluster.configure("message.timestamp.type", timestamps);
+        let mut write = |epoch, first: i32, times: &[i64]| {
+            let sequence = Sequence { producer: 1, epoch, first, last: first + times.len() as i32 - 1 };
+            let answer = cluster.write(0, &batch(times, 5, Codec::None, Some(sequence)));
+            (answer.error_code, answer.base_offset)
+        };
+        let refused = (ErrorCode::UnknownServerError.code(), -1);
+        assert_eq!([write(0, 0, &[1]), write(0, 1, &[2])], [(0, 0), (0, 1)]);
+        assert_eq!([write(1, 0, &[1]), write(2, 0, &[2, 3]), write(3, 0, &[4])], [refused, refused, (0, 2)]);
+        assert_eq!(write(14, 0, &[4]), (0, 3), "the application insists");
+    }
+}
+
+#[test]
+fn a_producer_that_the_log_does_not_know_begins_midway_once_it_has_long_sent_nothing_earlier() {
     let mut cluster = Cluster::new(1);
-    let offsets = [0, 1].map(|epoch| {
-        let sequence = Sequence { producer: 1, epoch, first: 0, last: 0 };
-        cluster.write(0, &batch(&[1], 5, Codec::None, Some(sequence))).base_offset
-    });
-    assert_eq!(offsets, [0, 1]);
+    let client = cluster.connect(0);
+    let second = batch(&[1], 5, Codec::None, Some(Sequence { producer: 1, epoch: 0, first: 1, last: 1 }));
+    let errors = Vec::from_iter((0..12).map(|_| {
+        cluster.wait(1000);
+        outcomes(&cluster.call(client, 9, &produce(&[(0, &second)])))[0].0
+    }));
+    assert_eq!((&errors[..11], errors[11]), (&[ErrorCode::RequestTimedOut.code(); 11][..], 0));
 }
 
 pub fn write_one(cluster: &mut Cluster, client: Client, producer: i64, epoch: i16, timestamp: i64) -> i16 {
@@ -365,4 +385,29 @@ fn a_forgotten_producer_goes_on_only_from_its_earliest_batch() {
         outcomes(&cluster.call(client, 9, &produce(&[(0, &batch)])))[0].0
     };
     assert_eq!([2, 1, 2, 1, 2].map(write), [RETRY, RETRY, RETRY, 0, 0]);
+}
+
+/// `journal/bugs/restore-ends-a-quiet-idempotent-producer.md`
+#[test]
+fn a_producer_that_has_got_past_its_backup_goes_on_in_the_restored_topic_from_its_earliest_batch() {
+    let mut cluster = Cluster::new(1).upgraded();
+    let client = cluster.connect(0);
+    assert_eq!([0, 1].map(|number| write_numbered(&mut cluster, client, number)), [(0, 0), (0, 1)]);
+    let mut renewed = cluster.image.partition(partition(0)).unwrap().clone();
+    (renewed.epoch, renewed.version) = (renewed.epoch.next(), renewed.version + 1);
+    let mirror =
+        Mirror { source: "cluster/topic@1-backup".into(), first_epoch: renewed.epoch, is_promoted: true };
+    cluster.commit([
+        Record::TopicMirrored(partition(0).topic, mirror.into()),
+        Record::PartitionChanged(partition(0), renewed),
+    ]);
+    let gap = (ErrorCode::RequestTimedOut.code(), -1);
+    assert_eq!([5, 6].map(|number| write_numbered(&mut cluster, client, number)), [gap, gap]);
+    cluster.wait(1000);
+    assert_eq!([6, 5, 6].map(|number| write_numbered(&mut cluster, client, number)), [gap, (0, 2), (0, 3)]);
+    assert_eq!(
+        [8, 8].map(|number| write_numbered(&mut cluster, client, number)),
+        [gap, gap],
+        "a later gap is one"
+    );
 }

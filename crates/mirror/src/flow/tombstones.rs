@@ -261,6 +261,9 @@ impl Reading {
 fn free_offsets(batch: &Batch) -> Result<Vec<Range<Offset>>, RecordError> {
     let (mut records, mut from, mut free) = (Records::of(batch)?, batch.header().base_offset(), Vec::new());
     while let Some(record) = records.next_record()? {
+        if !(from..batch.header().end_offset()).contains(&record.offset) {
+            return Err(RecordError::Invalid("the offsets of a batch's records do not rise within it"));
+        }
         free.push(mem::replace(&mut from, record.offset + 1)..record.offset);
     }
     free.push(from..batch.header().end_offset());
@@ -280,4 +283,23 @@ fn batches_of(tombstones: Vec<Tombstone>, timestamp: i64) -> Vec<Batch> {
         batches.push(builder.finish(Codec::None, None).place(base, LeaderEpoch(0)));
     }
     batches
+}
+
+#[cfg(test)]
+mod tests {
+    use shoal_base::NewBatch;
+
+    use super::*;
+
+    #[test]
+    fn a_batch_whose_offsets_do_not_rise_has_none_free() {
+        // Its length, attributes, timestamp and offset, and no key, value or header. Varints are doubled.
+        let record = |offset: u8| [12, 0, 0, 2 * offset, 1, 1, 0];
+        let batch = |offsets: [u8; 2]| {
+            NewBatch::wrap(&offsets.map(record).concat(), 2, 0, None).place(0, LeaderEpoch(0))
+        };
+        assert_eq!(free_offsets(&batch([0, 1])).unwrap(), []);
+        assert!(free_offsets(&batch([1, 0])).is_err());
+        assert!(with_tombstones(&batch([1, 0]), &[(1, b"key".to_vec())]).is_err());
+    }
 }

@@ -56,7 +56,7 @@ impl ControlPlane {
                 self.membership.handle_sign_of_life(from);
                 if !(self.is_ours(cluster) && self.can_wait(&body)) {
                     self.handle_letter(now, from, cluster, body);
-                } else if let Some((from, body)) = self.backlog.offer((from, body)) {
+                } else if let Some((from, body)) = self.backlog.offer((from, body), bytes.len()) {
                     self.handle_letter(now, from, cluster, body);
                 }
             }
@@ -123,7 +123,7 @@ impl ControlPlane {
                     self.outputs.push(ControlOutput::Exit(Err(reason)));
                 }
             }
-            ControlInput::Terminate => self.lifecycle.terminate(now.at, self.round_trip),
+            ControlInput::Terminate => self.lifecycle.terminate(now.at),
         }
     }
 
@@ -205,6 +205,7 @@ impl ControlPlane {
                 }
             }
             Letter::AdminReply(..) => {}
+            Letter::CannotCommit(index) => self.stuck_controller = Some((from, index)),
             Letter::AskIndex => self.send(now, from, Letter::Index(self.image().index)),
             Letter::Index(index) => {
                 self.revocations.handle_index(from.id, index);

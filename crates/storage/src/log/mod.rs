@@ -84,6 +84,7 @@ pub struct Log {
     copied_clean: Offset,
     /// Where the open transactions begin for which a leader's retention does not wait.
     pub(crate) unspared: Vec<Offset>,
+    pub(crate) shortened_at: Offset,
     corrections: Corrections,
     announced: Announced,
     trimming: Trimming,
@@ -278,6 +279,11 @@ impl Log {
         self.state.producers.reaching(sequence)
     }
 
+    /// The producer's last epoch here, and those of its batches that it may send again, newest first.
+    pub fn last_epoch_of_producer(&self, producer: i64) -> Option<(i16, impl Iterator<Item = Original>)> {
+        self.state.producers.last_epoch(producer)
+    }
+
     /// Whether its producer's last batch had the same first sequence.
     pub fn begins_as_last(&self, sequence: Sequence) -> bool {
         self.state.producers.begins_as_last(sequence)
@@ -315,6 +321,11 @@ impl Log {
     /// Whether the batch's producer may have written here, and the log has forgotten how far.
     pub fn may_have_forgotten(&self, sequence: Sequence, unix_ms: i64) -> bool {
         self.state.producers.may_have_forgotten(sequence, self.state.cleaning.gaps_before, unix_ms)
+    }
+
+    /// Whether the batch lies ahead of its producer's last, which is from before this epoch.
+    pub fn is_ahead_since(&self, sequence: Sequence, epoch: LeaderEpoch) -> bool {
+        self.state.producers.is_ahead_since(sequence, epoch)
     }
 
     pub fn knows_producer(&self, producer: i64) -> bool {

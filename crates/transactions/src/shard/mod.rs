@@ -245,12 +245,12 @@ impl Shard {
         about: &About,
     ) {
         let (ruling, is_durable) = match about {
-            About::Overdue => (self.rule_on_overdue(world, producer, partition), false),
-            About::Obstructs => {
+            _ if about.is_obstruction() => {
                 let ruling = self.rule_on_overdue(world, producer, partition);
                 self.hasten_time_out(world, producer, partition);
                 (ruling, false)
             }
+            About::Overdue | About::Obstructs => (self.rule_on_overdue(world, producer, partition), false),
             About::Verify(name) | About::Add(name) | About::MirroredOffsets { id: name, .. } => {
                 let permitted = self.change(world, name, |Entry { state, .. }, cx| {
                     match about {
@@ -270,11 +270,16 @@ impl Shard {
                     Ok(entry @ Entry { state, changed, synced, .. }) => {
                         let (number, earlier) =
                             (state.number() + 1, state.markers_to_send(partition).collect());
+                        let image = world.replicas.image();
+                        let is_of_groups =
+                            image.topic(partition.topic).is_some_and(|it| it.name == Topic::OF_GROUPS);
                         let permit = match entry.was_added_once(partition) {
-                            true if world.replicas.image().version >= Version::V13 => {
-                                Ruling::PermitOfOneAddition { number, earlier }
+                            _ if image.version < Version::V13 || !is_of_groups => {
+                                Ruling::Permit { number, earlier }
                             }
-                            _ => Ruling::Permit { number, earlier },
+                            Some(true) => Ruling::PermitOfOneAddition { number, earlier },
+                            None => Ruling::PermitOfUncountedAdditions { number, earlier },
+                            Some(false) => Ruling::Permit { number, earlier },
                         };
                         (permit, changed == synced)
                     }
