@@ -427,6 +427,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [proxy-never-asks-the-last-broker](proxy-never-asks-the-last-broker.md), [raise-keeps-a-users-transaction-topic](raise-keeps-a-users-transaction-topic.md),
   [rebuild-fills-all](rebuild-fills-all.md), [recompression-takes-gigabytes](recompression-takes-gigabytes.md),
   [refused-metadata-ends-a-transactional-kafkajs](refused-metadata-ends-a-transactional-kafkajs.md),
+  [renamed-librdkafka-hangs-after-a-blackout](renamed-librdkafka-hangs-after-a-blackout.md),
   [reopened-transaction-stops-every-reader](reopened-transaction-stops-every-reader.md), [reset-handshake](reset-handshake.md),
   [restart-fails-the-transaction-after-an-abort](restart-fails-the-transaction-after-an-abort.md),
   [restarted-broker-is-never-linked](restarted-broker-is-never-linked.md), [resting-follower-keeps-writes-waiting](resting-follower-keeps-writes-waiting.md),
@@ -709,11 +710,12 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [rare-seeds-stall](rare-seeds-stall.md), [three-cases-failed-once-on-a-busy-machine](three-cases-failed-once-on-a-busy-machine.md),
   [uncommitted-batch-stays-in-a-shared-file](uncommitted-batch-stays-in-a-shared-file.md).
 
-## Faults of client libraries (5)
+## Faults of client libraries (6)
 
 - **Wrong answers:** [concurrent-kafkajs-stores-twice](concurrent-kafkajs-stores-twice.md),
   [kafka-go-reads-markers-as-records](kafka-go-reads-markers-as-records.md), [librdkafka-rereads](librdkafka-rereads.md).
-- **Crashes and hangs:** [abort-of-librdkafka-hangs-after-a-reset](abort-of-librdkafka-hangs-after-a-reset.md), [librdkafka-deadlock](librdkafka-deadlock.md).
+- **Crashes and hangs:** [abort-of-librdkafka-hangs-after-a-reset](abort-of-librdkafka-hangs-after-a-reset.md), [librdkafka-deadlock](librdkafka-deadlock.md),
+  [transaction-after-an-abort-can-fail](transaction-after-an-abort-can-fail.md).
 
 ## Limits that no broker can lift (6)
 
