@@ -14,6 +14,6 @@ That breaks P12, P13 and P15. With records that are five minutes old all is well
 **The fix.** A log notes its committed end when it is asked to thin its producers, and ten minutes of uptime later forgets the batches before that. No client's time has a say.
 The log's arrivals, which the finder suggested, are kept only until a batch has its segment.
 
-**The tests.** `a_batch_grows_too_old_to_be_retried_by_the_logs_own_clock`, which fails if timestamps decide, and the cases `backdated-records-are-stored-twice` and `backdated-retries-are-refused`.
+**The tests.** `batches_of_earlier_leaders_grow_old_by_the_logs_own_clock_and_the_last_five_never`, which fails if timestamps decide, and the cases `backdated-records-are-stored-twice` and `backdated-retries-are-refused`.
 
 **The cost.** The first memory comes free ten minutes after half of the budget is used, or after a restart, and no longer at once. No release had this bug.

@@ -1,14 +1,6 @@
 # retries-after-a-long-cut-are-stored-twice
 
-**Status:** open, no time. **Kind:** B.
-
-**Feature:** producing. **Title:** An idempotent producer that waits out a cut of over ten minutes can store records twice.
-
-**What is left:** Once half of `producer.state.max.bytes` is used, a retry that comes over ten minutes after its original can fail with UNKNOWN_SERVER_ERROR. Java then stores its next batches twice. Raise the limit.
-
-**Met:** in one fault.
-
-**Test:** `retries-after-a-long-cut-are-stored-twice`.
+**Status:** fixed. **Kind:** B.
 
 **Found by:** an independent check of the work on 0.6.0.
 
@@ -19,4 +11,8 @@ The case takes twelve minutes, and is listed only with `LONG_CASES=900`.
 **The cause.** `thin_producers` forgets all but a producer's last batch after `RETRIED_FOR`, from half of the budget on, since "no stock client still retries a batch of this age". One with a long delivery time-out does, and so does librdkafka with `message.timeout.ms=0`.
 The fix of [backdated-records-are-stored-twice](backdated-records-are-stored-twice.md) changed only the clock by which that age is told.
 
-**A fix to try.** Keep each producer's last five batches until the budget is really short. Thin only those before them.
+**The fix.** Thinning spares each producer's last five batches. Only a budget that is used up takes those.
+
+**The tests.** `batches_of_earlier_leaders_grow_old_by_the_logs_own_clock_and_the_last_five_never`, which failed without the fix, and the case of this name.
+
+**The cost.** A producer that has gone keeps 240 bytes in each of its partitions until it expires or room is needed, where it kept 112. No release had this bug.

@@ -30,7 +30,7 @@ public class Patient {
 """
 
 
-@case(fails="twice", needs="LONG_CASES")
+@case(needs="LONG_CASES")
 def retries_after_a_long_cut_are_stored_twice(cluster):
     """P12, P13. Java has a delivery time-out of an hour. It loses five answers, and is cut off for eleven minutes. Others take
     60% of the producers' budget, and nobody is evicted. A topic with a short retention keeps the sweeps going.

@@ -24,7 +24,7 @@ const AT_A_NEW_LEADER: usize = 2 * REMEMBERED;
 const MOST_AWAITED: usize = 4 * AT_A_NEW_LEADER;
 /// A silent producer is forgotten after one to two of these. Kafka's default is one.
 const LAP: Duration = Duration::from_secs(24 * 60 * 60);
-/// No stock client still retries a batch of this age. If memory is short, these are forgotten first.
+/// No stock client awaits a batch from an earlier leader for this long, while it writes to the next. If memory is short, these go first.
 const RETRIED_FOR: Duration = Duration::from_secs(10 * 60);
 /// What a producer takes besides its batches: its entry in a table that is three-fifths full.
 const PRODUCER_BYTES: u64 = 80;
@@ -345,7 +345,7 @@ pub(super) struct Producers {
     bytes: TierBytes,
     /// When the present lap ends, and the log's end when it began. A restart begins a new one.
     lap: Option<(Moment, Offset)>,
-    /// From this moment on, no batch before this offset is retried.
+    /// From this moment on, the batches before this offset are old.
     ageing: Option<(Moment, Offset)>,
 }
 
@@ -562,12 +562,13 @@ impl Producers {
         self.bytes[producer.tier()] += producer.bytes();
     }
 
-    /// Forgets the batches that are too old to be retried, but for each producer's last. A batch's timestamp is its client's,
-    /// so the old ones are those that an earlier call found committed.
+    /// Forgets old batches, but for each producer's last five, which a patient one may retry at any time. A batch's timestamp is
+    /// its client's, so the old ones are those that an earlier call found committed.
     pub fn forget_old_batches(&mut self, committed: Offset, now: Moment) {
         if let Some((_, old)) = self.ageing.take_if(|(from, _)| *from <= now) {
             let is_old = |sent: &&Sent| sent.end_offset() <= old;
-            self.shrink(|it| it.sent[..it.dispensable(committed)].iter().take_while(is_old).count());
+            let surplus = |it: &Producer| it.dispensable(committed).saturating_sub(REMEMBERED - 1);
+            self.shrink(|it| it.sent[..surplus(it)].iter().take_while(is_old).count());
         }
         self.ageing.get_or_insert((now + RETRIED_FOR, committed));
     }
@@ -725,24 +726,20 @@ mod tests {
     }
 
     #[test]
-    fn a_batch_grows_too_old_to_be_retried_by_the_logs_own_clock() {
+    fn batches_of_earlier_leaders_grow_old_by_the_logs_own_clock_and_the_last_five_never() {
         let sequence = |first| Sequence { producer: 1, epoch: 0, first, last: first };
-        let batch = |n| NewBatch::wrap(b"", 1, 0, Some(sequence(n))).place(n.into(), LeaderEpoch(0));
-        let known = |it: &Producers| {
-            Vec::from_iter(
-                (0..5).filter(|&n| matches!(it.check(sequence(n)), SequenceCheck::Duplicate { .. })),
-            )
+        let batch = |n| NewBatch::wrap(b"", 1, 0, Some(sequence(n))).place(n.into(), LeaderEpoch(n / 4));
+        let oldest = |it: &Producers| {
+            (0..12).find(|&n| matches!(it.check(sequence(n)), SequenceCheck::Duplicate { .. }))
         };
         let (mut producers, began) = (Producers::default(), Moment::START + LAP);
         (0..2).for_each(|n| producers.note(batch(n).header(), 0, 0));
         producers.forget_old_batches(2, began);
-        (2..5).for_each(|n| producers.note(batch(n).header(), 2, 0));
-        producers.forget_old_batches(5, began + RETRIED_FOR / 2);
-        assert_eq!(known(&producers), [0, 1, 2, 3, 4]);
-        producers.forget_old_batches(5, began + RETRIED_FOR);
-        assert_eq!(known(&producers), [2, 3, 4]);
-        producers.forget_old_batches(5, began + 2 * RETRIED_FOR);
-        assert_eq!(known(&producers), [4]);
+        (2..12).for_each(|n| producers.note(batch(n).header(), 2, 0));
+        for (after, kept_from) in [(RETRIED_FOR / 2, 0), (RETRIED_FOR, 2), (2 * RETRIED_FOR, 7), (LAP, 7)] {
+            producers.forget_old_batches(12, began + after);
+            assert_eq!(oldest(&producers), Some(kept_from), "{after:?}");
+        }
     }
 
     /// If each retry looked at every batch, or each batch were removed alone, this would take about an hour.
