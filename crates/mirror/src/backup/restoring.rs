@@ -134,6 +134,25 @@ impl Store {
         let keys = plan.mirrored();
         self.restore_records(&manifest, &target, &keys, &mut report).await?;
         let ends = Vec::from_iter(keys.iter().map(|key| manifest.log(key).bounds.end));
+        // No offset that the lost topic has given out is given out again, so no old position lies among new records.
+        for (key, &from) in keys.iter().zip(&ends) {
+            let leap = crate::flow::stand_in(
+                shoal_base::ProducerEpoch::ALL,
+                false,
+                from + (1 << 32),
+                shoal_base::LeaderEpoch(0),
+            );
+            let piece = crate::ends::Piece {
+                key: key.clone(),
+                from,
+                batches: [leap].into_iter().collect(),
+                is_thinned: false,
+            };
+            crate::ends::Sink::write(&*target, &[piece])
+                .await
+                .remove(0)
+                .map_err(|words| anyhow!("{key}: {words}"))?;
+        }
         restore_commits(&manifest, &target, &plan, &ends).await?;
 
         // They come late, so that they do not slow the restore.
