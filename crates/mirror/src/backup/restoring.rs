@@ -134,6 +134,15 @@ impl Store {
         let keys = plan.mirrored();
         self.restore_records(&manifest, &target, &keys, &mut report).await?;
         let ends = Vec::from_iter(keys.iter().map(|key| manifest.log(key).bounds.end));
+        restore_commits(&manifest, &target, &plan, &ends).await?;
+
+        // They come late, so that they do not slow the restore.
+        for quota in
+            manifest.quotas.iter().filter(|it| is_new && own_quotas.iter().all(|own| own.entity != it.entity))
+        {
+            target.set_quota(quota.clone(), target.stamp(promotions)).await?;
+        }
+        target.await_new_consumers(&keys, &ends, confirm).await.context("the records are restored")?;
         // No offset that the lost topic has given out is given out again, so no old position lies among new records.
         for (key, &from) in keys.iter().zip(&ends) {
             let leap = crate::flow::stand_in(
@@ -153,15 +162,6 @@ impl Store {
                 .remove(0)
                 .map_err(|words| anyhow!("{key}: {words}"))?;
         }
-        restore_commits(&manifest, &target, &plan, &ends).await?;
-
-        // They come late, so that they do not slow the restore.
-        for quota in
-            manifest.quotas.iter().filter(|it| is_new && own_quotas.iter().all(|own| own.entity != it.entity))
-        {
-            target.set_quota(quota.clone(), target.stamp(promotions)).await?;
-        }
-        target.await_new_consumers(&keys, &ends, confirm).await.context("the records are restored")?;
         restore_settings(&target, late, promotions, &mut report).await?;
         let alone = unpromoted(&plan).filter(|_| !is_whole).map(|(copy, _)| Fact::Alone(copy.id));
         target.note_facts(alone.chain(is_new.then_some(Fact::Restored)).collect()).await?;
