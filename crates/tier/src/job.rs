@@ -457,9 +457,7 @@ impl Place<'_> {
         }
         let page = page.trace(history, most, |name| self.read_past(name))?;
         let suspects = page.objects.iter().map(|it| it.name).filter(|it| self.is_suspect(it)).collect();
-        let unknown = page.objects.iter().filter(|it| it.is_unknown).map(|it| it.name);
-        let unclaimed = unknown.filter(|it| !self.access.ownership.owns(it.timeline)).collect();
-        Ok(Listing { suspects, unclaimed, ..page })
+        Ok(Listing { suspects, ..page })
     }
 
     /// The greatest timestamp before an object only rises, so a search by time takes few requests however much is kept.

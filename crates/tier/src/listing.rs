@@ -41,8 +41,6 @@ pub struct Listing {
     pub garbled: Vec<Name>,
     /// Those that this broker has found corrupt.
     pub suspects: Vec<Name>,
-    /// Those of unknown timelines that no operator has claimed. They may be a drill's, so nobody is served from them.
-    pub unclaimed: Vec<Name>,
     /// Of a sweep: whether the cluster may write the objects again that the start has cut.
     pub is_erasable: bool,
 }
@@ -151,7 +149,7 @@ impl Listing {
     /// Like [`Self::holder_of`], but an object that is known to be bad gives way to another, unless only that one's timeline is unknown.
     pub fn source_of(&self, offset: Offset) -> Option<Listed> {
         let is_fit = |it: &&Listed| offset < it.until && it.has_its_size && !self.suspects.contains(&it.name);
-        let holder = self.holder_of(offset).filter(|it| !self.unclaimed.contains(&it.name))?;
+        let holder = self.holder_of(offset)?;
         let twins = self.having(offset).filter(|it| it.is_unknown == holder.is_unknown);
         Some(twins.filter(is_fit).max_by_key(|it| it.name.rank()).map_or(holder, |it| *it))
     }

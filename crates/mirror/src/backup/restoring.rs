@@ -143,25 +143,6 @@ impl Store {
             target.set_quota(quota.clone(), target.stamp(promotions)).await?;
         }
         target.await_new_consumers(&keys, &ends, confirm).await.context("the records are restored")?;
-        // No offset that the lost topic has given out is given out again, so no old position lies among new records.
-        for (key, &from) in keys.iter().zip(&ends) {
-            let leap = crate::flow::stand_in(
-                shoal_base::ProducerEpoch::ALL,
-                false,
-                from + (1 << 32),
-                shoal_base::LeaderEpoch(0),
-            );
-            let piece = crate::ends::Piece {
-                key: key.clone(),
-                from,
-                batches: [leap].into_iter().collect(),
-                is_thinned: false,
-            };
-            crate::ends::Sink::write(&*target, &[piece])
-                .await
-                .remove(0)
-                .map_err(|words| anyhow!("{key}: {words}"))?;
-        }
         restore_settings(&target, late, promotions, &mut report).await?;
         let alone = unpromoted(&plan).filter(|_| !is_whole).map(|(copy, _)| Fact::Alone(copy.id));
         target.note_facts(alone.chain(is_new.then_some(Fact::Restored)).collect()).await?;
