@@ -622,10 +622,12 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [slow-crowd-stalls-a-quick-producer](slow-crowd-stalls-a-quick-producer.md), [sometimes-in-time](sometimes-in-time.md),
   [starved-failover-is-late](starved-failover-is-late.md), [unlisted-client-waits](unlisted-client-waits.md).
 
-## Tried without success (9)
+## Tried without success (11)
 
+- **Lost data:** [position-without-an-epoch-skips-new-records](position-without-an-epoch-skips-new-records.md).
 - **Wrong answers:** [abandoned-commit](abandoned-commit.md), [garbled-upload-passes-for-a-rotten-object](garbled-upload-passes-for-a-rotten-object.md),
-  [renamed-sarama-passes-for-kafkajs](renamed-sarama-passes-for-kafkajs.md).
+  [renamed-sarama-passes-for-kafkajs](renamed-sarama-passes-for-kafkajs.md),
+  [unmet-drill-passes-for-a-forgotten-past](unmet-drill-passes-for-a-forgotten-past.md).
 - **Crashes and hangs:** [concurrent-kafkajs-is-refused-for-good](concurrent-kafkajs-is-refused-for-good.md),
   [consumer-stands-still-after-a-whole-restart](consumer-stands-still-after-a-whole-restart.md),
   [new-leader-forgets-a-shortened-retention](new-leader-forgets-a-shortened-retention.md), [only-the-last-broker-is-listed](only-the-last-broker-is-listed.md).
@@ -638,19 +640,16 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [refused-voter-cannot-stand-in](refused-voter-cannot-stand-in.md), [two-of-three-return-in-vain](two-of-three-return-in-vain.md),
   [wiped-plus-dead-stops](wiped-plus-dead-stops.md).
 
-## There was no time for these (42)
+## There was no time for these (40)
 
 - **Lost data:** [clone-with-its-memory-is-the-original](clone-with-its-memory-is-the-original.md),
   [given-up-change-undoes-a-later-one](given-up-change-undoes-a-later-one.md),
-  [last-delivery-follows-another-bad-job](last-delivery-follows-another-bad-job.md),
-  [position-without-an-epoch-skips-new-records](position-without-an-epoch-skips-new-records.md),
-  [reverted-machine-stays-trusted](reverted-machine-stays-trusted.md), [rollback-unseen](rollback-unseen.md),
-  [send-straddles-a-gateway-that-returns](send-straddles-a-gateway-that-returns.md),
+  [last-delivery-follows-another-bad-job](last-delivery-follows-another-bad-job.md), [reverted-machine-stays-trusted](reverted-machine-stays-trusted.md),
+  [rollback-unseen](rollback-unseen.md), [send-straddles-a-gateway-that-returns](send-straddles-a-gateway-that-returns.md),
   [stock-client-repeats-a-deletion-unnoticed](stock-client-repeats-a-deletion-unnoticed.md),
   [store-on-record-is-removed-all-the-same](store-on-record-is-removed-all-the-same.md), [unseen-damage-is-a-second-disk](unseen-damage-is-a-second-disk.md),
   [voters-go-back-beside-one-dead-machine](voters-go-back-beside-one-dead-machine.md).
-- **Wrong answers:** [history-lost-before-version-12](history-lost-before-version-12.md), [new-epoch-stores-twice](new-epoch-stores-twice.md),
-  [unmet-drill-passes-for-a-forgotten-past](unmet-drill-passes-for-a-forgotten-past.md).
+- **Wrong answers:** [history-lost-before-version-12](history-lost-before-version-12.md), [new-epoch-stores-twice](new-epoch-stores-twice.md).
 - **Crashes and hangs:** [broker-exits-for-lost-decisions](broker-exits-for-lost-decisions.md),
   [cut-off-leader-with-a-longer-log-is-elected-again](cut-off-leader-with-a-longer-log-is-elected-again.md),
   [dead-bystander-ends-a-transactional-kafkajs](dead-bystander-ends-a-transactional-kafkajs.md),

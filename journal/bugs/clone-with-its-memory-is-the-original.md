@@ -17,3 +17,7 @@
 A [timeline](../timelines.md) begins when the voters' machines no longer vouch for their disks. So an exact clone of a stopped cluster's volumes is such a clone too, if it is written over them on the same devices, without a reboot. [One on other devices](clone-on-the-same-machines-deletes-production-objects.md) is not. To exit when the hypervisor's generation id changes would narrow this.
 
 **Why it is open again.** 0.5.0 called this a limit. An independent check of 0.5.0 found that no attempt shows it: where two histories look the same, a broker can still refuse, wait or keep the data. Exit when the hypervisor's generation id changes. Or put a fresh token in the store before each round of deletions, and stop at a foreign one.
+
+**That would not do in general.** Let the original stay paused while the clone deletes. The clone then has the memory, the disks and the answers from the store that the paused cluster of the first history has when it goes on, and that one must delete within its erasure deadline, unattended.
+A token shows only an original that has written one since the copy was made. Any wait for that ends with the deadline, and the original can be paused for longer. To ask for a claim after every pause would make an ordinary fault need an operator.
+A generation id lies outside this argument, where a hypervisor changes one. So a token and that id could each narrow the bug, and neither was built. Nobody else has checked this.

@@ -1,6 +1,6 @@
 # unmet-drill-passes-for-a-forgotten-past
 
-**Status:** open, no time. **Kind:** B.
+**Status:** open, tried. **Kind:** B.
 
 **Feature:** tiering. **Title:** A drill's objects can pass for the cluster's own.
 
@@ -17,3 +17,8 @@
 A cluster meets a drill's [timeline](../timelines.md) when it lists a partition to which the drill has uploaded, as each upload does, and when it is claimed.
 
 **Why it is open again.** 0.5.0 called this a limit. An independent check of 0.5.0 found that no attempt shows it: where two histories look the same, a broker can still refuse, wait or keep the data. Serve no unknown timeline until an operator claims it.
+
+**What was tried.** Just that (64b704f81). The 71 scripts of tiers, restores and store owners passed, this one still with its false alarm, which the two histories above force. Of 27 cases of drills and rollbacks, `forgotten-tiering-raises-an-alarm` failed:
+after a real rollback those objects are the only copy, and readers got no acknowledged record. And the claim that every blackout asks for takes in a drill's timeline too, so the drill's outcomes are served from then on all the same. It was taken out.
+
+**A fix to try.** Let the metadata record which timeline has uploaded which offsets, and serve no other where that is known.
