@@ -37,6 +37,8 @@ const ANSWER_TIMEOUT: Duration = Duration::from_secs(20);
 /// The same for a write, which is promised an answer within 5 s.
 const WRITE_ANSWER_TIMEOUT: Duration = Duration::from_millis(4500);
 const LONGEST_POLL: Duration = Duration::from_secs(30);
+/// A write that wants no answer is not repeated, so it keeps its place in a queue that moves.
+const LONGEST_UNAWAITED: Duration = Duration::from_hours(1);
 /// The correlation id, which is all that the header of a response has in these versions.
 const RESPONSE_HEADER_BYTES: usize = 4;
 
@@ -152,6 +154,11 @@ impl Part {
         }
     }
 
+    /// Its leader's disk or object store does not give its records now.
+    pub fn is_unreadable(&self) -> bool {
+        self.error() == Some(ErrorCode::KafkaStorageError)
+    }
+
     /// Its leader may have acted on it, and will not say. Only what does no harm twice is sent again.
     pub fn doubt(&mut self) {
         self.state = match self.asked {
@@ -213,7 +220,7 @@ impl Job {
         Self {
             patient_until,
             due: now + WRITE_ANSWER_TIMEOUT,
-            expires: now + timeout.unwrap_or(LONGEST_POLL),
+            expires: now + timeout.unwrap_or(LONGEST_UNAWAITED),
             throttled_until,
             ..Self::new(now, to, kind, parts)
         }
@@ -299,6 +306,16 @@ impl Job {
         let misdirected =
             self.parts.iter_mut().filter(|it| it.error() == Some(ErrorCode::NotLeaderOrFollower));
         misdirected.for_each(|part| part.state = State::LeftOut);
+    }
+
+    /// The same for those that cannot be read now, unless all have failed. KafkaJS would drop the others' records, and back off.
+    pub(super) fn leave_out_the_unreadable(&mut self) {
+        if self.errors().count() < self.parts.len() {
+            self.parts
+                .iter_mut()
+                .filter(|it| it.is_unreadable())
+                .for_each(|part| part.state = State::LeftOut);
+        }
     }
 
     /// KafkaJS deals records without keys to other partitions when it repeats a send, so those that are stored would be committed twice.
@@ -422,10 +439,16 @@ impl Job {
         self.throttled_until = self.throttled_until.max(now + throttle);
         // A leader may refuse a transaction's batch in order to hear it from the client again.
         let is_transactional = matches!(self.kind, Kind::Write { transactional_id: Some(_), .. });
+        // So may it one that leaves a gap, and the clients of Kafka 2.0 can have an earlier batch at another gateway.
+        let has_one_in_flight =
+            self.to.header.version == PRODUCE_OF_KAFKAJS || !matches!(self.kind, Kind::Write { .. });
         let is_repeated = |error: ErrorCode| {
             self.retries_until.is_some_and(|until| {
                 error == ErrorCode::NotLeaderOrFollower
-                    || error.is_retriable() && !is_transactional && now < until
+                    || error.is_retriable()
+                        && !is_transactional
+                        && now < until
+                        && (has_one_in_flight || error != ErrorCode::RequestTimedOut)
             })
         };
         let mut is_any_unsent = false;

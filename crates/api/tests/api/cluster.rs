@@ -369,6 +369,32 @@ impl Cluster {
         self.submit(client, Request::parse(frame_of(request, version)).unwrap());
     }
 
+    /// With a client id and a correlation id.
+    pub fn send_as<R: shoal_kafka_codec::Request>(
+        &mut self,
+        client: Client,
+        (client_id, correlation): (&'static str, i32),
+        version: i16,
+        request: &R,
+    ) {
+        let mut frame = BytesMut::from(frame_from(client_id, request, version));
+        frame[4..8].copy_from_slice(&correlation.to_be_bytes());
+        self.submit(client, Request::parse(frame.freeze()).unwrap());
+    }
+
+    /// As `greet_as`, with a client id and a correlation id.
+    pub fn greet_with(&mut self, broker: usize, software: &'static str, ids: (&'static str, i32)) -> Client {
+        let client = self.connect(broker);
+        self.send_as(
+            client,
+            ids,
+            3,
+            &ApiVersionsRequest::default().with_client_software_name(software.into()),
+        );
+        self.frame(client).expect("an answer");
+        client
+    }
+
     pub fn hang_up(&mut self, client: Client) {
         let Broker { api, replicas, .. } = &mut self.brokers[client.broker];
         api.handle_gone(self.now, client.id, replicas.handle());
@@ -442,9 +468,7 @@ impl Cluster {
     }
 
     pub fn greet_as(&mut self, broker: usize, software: &'static str) -> Client {
-        let client = self.connect(broker);
-        self.call(client, 3, &ApiVersionsRequest::default().with_client_software_name(software.into()));
-        client
+        self.greet_with(broker, software, ("", 0))
     }
 
     /// A new connection that has asked for the versions. Without that, a request about a transaction may have to come twice.

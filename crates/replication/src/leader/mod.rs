@@ -32,10 +32,8 @@ mod writes;
 
 use std::time::Duration;
 
-use shoal_base::{
-    BrokerId, LeaderEpoch, Moment, NewBatch, Offset, PartitionId, Retention, mark, prefetch_value,
-};
-use shoal_metadata::{Partition, Reach, TopicConfig};
+use shoal_base::{BrokerId, LeaderEpoch, Moment, NewBatch, Offset, PartitionId, mark, prefetch_value};
+use shoal_metadata::{Partition, Reach, Task, TopicConfig};
 use shoal_storage::{Cutoffs, History, Log, SequenceCheck};
 
 use self::delegation::Delegation;
@@ -47,6 +45,7 @@ use self::settled_start::SettledStart;
 use self::tombstones::Tombstones;
 use self::usage::UsageCounter;
 use self::writes::Writes;
+use crate::catch_up::pace::Hurry;
 use crate::context::{AfterSync, Context};
 use crate::link::confirmations::Point;
 use crate::notice::{Notice, Refusal, Writer, Written};
@@ -68,8 +67,6 @@ pub struct Leader {
     delegation: Delegation,
     proposer: Proposer,
     deletion: Deletion,
-    /// Where the log ended when its retention was last shortened while it was stopped for lack of room.
-    shortened_at: Offset,
     /// See [`Leading::obstructed_until`](crate::Leading::obstructed_until).
     pub obstructed_until: Offset,
     settled_start: SettledStart,
@@ -112,7 +109,6 @@ impl Leader {
             delegation: Delegation::default(),
             proposer: Proposer::default(),
             deletion: Deletion::default(),
-            shortened_at: 0,
             obstructed_until: 0,
             settled_start: SettledStart::default(),
             tombstones: Tombstones::default(),
@@ -172,6 +168,9 @@ impl Leader {
                     cx.log(self.id).check_batch(batch.header()) == SequenceCheck::Unknowable;
                 cx.refuse_once_confirmed(self.id, writer.waiter, Refusal::Unknowable { is_for_eviction })
             }
+            SequenceCheck::Renumbered => {
+                cx.refuse_once_confirmed(self.id, writer.waiter, Refusal::Renumbered)
+            }
             SequenceCheck::Reused => return Err(Refusal::ReusedSequence),
             SequenceCheck::OutsideTransaction => return Err(Refusal::OutsideTransaction),
             SequenceCheck::StaleEpoch => return Err(Refusal::StaleProducerEpoch),
@@ -213,14 +212,17 @@ impl Leader {
         self.review_pairing(cx);
         for follower in self.followers.iter_mut() {
             follower.durability.records.owe(end, now);
-            let is_awaited = follower.counts();
+            let (is_awaited, is_paced) = (follower.counts(), follower.hurry() == Hurry::Paced);
+            let may_join = !follower.is_in_sync() && cx.may(follower.broker, Task::StayInSync);
             let Some(peer) = cx.broker.links.peer(follower.broker) else { continue };
             if let Feed::Streaming { session, sent, told } = &mut follower.feed {
                 if *sent != log_end {
                     cx.broker.pace.note_missed(batch.len());
+                    peer.dues.ground.missed += if is_paced { batch.len() as u64 } else { 0 };
                 } else if peer.has_room() && (is_awaited || !peer.dues.balance.is_overdrawn(2)) {
                     peer.push_batch(now, *session, high_watermark, &batch);
                     (*sent, *told) = (end, high_watermark);
+                    peer.dues.ground.is_trailing |= may_join;
                     continue;
                 } else {
                     mark!("replication: a link's window is full");
@@ -361,7 +363,7 @@ impl Leader {
 
     pub fn handle_expired(&mut self, cx: &mut Context, mut expired: Cutoffs) {
         mark!("replication: retention waits for a transaction", if cx.log(self.id).spared_from() < expired.start);
-        self.obstructed_until = expired.start.min(self.shortened_at);
+        self.obstructed_until = expired.start.min(cx.log(self.id).shortened_at());
         expired.start = expired.start.min(cx.log(self.id).spared_from());
         // The disks have the only copies of a bad object's records, and where a missing one began may be unknown.
         if cx.tiering.first_bad(self.id, cx.log(self.id).start()..Offset::MAX).is_some() {
@@ -369,20 +371,6 @@ impl Leader {
         }
         self.deletion.add(expired);
         self.watch(cx);
-    }
-
-    /// To shorten the retention of a partition that is stopped for lack of room is to ask for room now. The transactions
-    /// in its way are then aborted early, and their records stay until that is decided.
-    pub fn handle_retention(&mut self, cx: &Context, new: &Retention) {
-        let limits = |it: &Retention| (it.max_age.unwrap_or(Duration::MAX), it.max_bytes.unwrap_or(u64::MAX));
-        let (log, (age, bytes)) = (cx.log(self.id), limits(new));
-        let is_shorter = log.retention.as_ref().map(limits).is_some_and(|old| age < old.0 || bytes < old.1);
-        let is_stopped =
-            cx.disk.is_full || self.lacks_replicas() && self.followers.iter().any(|it| it.is_full);
-        if is_shorter && is_stopped {
-            self.shortened_at = log.end();
-        }
-        self.obstructed_until = 0;
     }
 
     pub fn handle_compacted(&mut self, cx: &mut Context) {

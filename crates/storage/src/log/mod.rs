@@ -84,6 +84,7 @@ pub struct Log {
     copied_clean: Offset,
     /// Where the open transactions begin for which a leader's retention does not wait.
     pub(crate) unspared: Vec<Offset>,
+    pub(crate) shortened_at: Offset,
     corrections: Corrections,
     announced: Announced,
     trimming: Trimming,
@@ -276,6 +277,11 @@ impl Log {
     /// The remembered batches of its producer and epoch that have its first sequence or a later one, newest first.
     pub fn reaching(&self, sequence: Sequence) -> impl Iterator<Item = Original> {
         self.state.producers.reaching(sequence)
+    }
+
+    /// The producer's last epoch here, and those of its batches that it may send again, newest first.
+    pub fn last_epoch_of_producer(&self, producer: i64) -> Option<(i16, impl Iterator<Item = Original>)> {
+        self.state.producers.last_epoch(producer)
     }
 
     /// Whether its producer's last batch had the same first sequence.

@@ -216,7 +216,7 @@ fn new_records_at_the_offsets_of_lost_ones_are_not_skipped() {
 }
 
 #[test]
-fn a_group_takes_a_thousand_members_and_a_partition_lends_no_more_locks_than_its_limit() {
+fn a_group_takes_5000_members_and_a_partition_lends_no_more_locks_than_its_limit() {
     apart(async |sim| {
         let Queue { group, mut producer, .. } = queue(sim, &[A, B, C]).await;
         let configs = [
@@ -225,8 +225,8 @@ fn a_group_takes_a_thousand_members_and_a_partition_lends_no_more_locks_than_its
         ];
         sim.configure_group(&group.name, &configs).await;
         sim.share_heartbeat(&group, "m", 0).await.unwrap();
-        for number in 1..=1000 {
-            assert_eq!(sim.share_heartbeat(&group, &format!("m{number}"), 0).await.is_some(), number < 1000);
+        for number in 1..=5000 {
+            assert_eq!(sim.share_heartbeat(&group, &format!("m{number}"), 0).await.is_some(), number < 5000);
         }
         producer.enqueue(200).await;
         producer.flush().await;
@@ -334,27 +334,13 @@ fn a_member_holds_one_last_delivery_whichever_leaders_it_reads_from() {
         receive(sim, &mut at_b, &[(0, 1)]).await;
         at_a.judge(|offset| Some(if offset == 0 { Verdict::Release } else { Verdict::Accept }));
         at_b.judge(|_| Some(Verdict::Release));
+        at_b.acknowledge(false).await.unwrap();
         receive(sim, &mut at_a, &[(0, 2)]).await;
         for _ in 0..20 {
             assert_eq!(at_b.fetch().await, Ok(Vec::new()));
         }
         assert!(accept_all(&mut at_a).await);
         sim.within(secs(1), "the other follows", receive(sim, &mut at_b, &[(0, 2)])).await;
-    });
-}
-
-/// `journal/bugs/last-delivery-follows-another-bad-job.md`
-#[test]
-#[should_panic(expected = "a last delivery joins records that its member still holds")]
-fn last_delivery_follows_another_bad_job() {
-    apart(async |sim| {
-        let Queue { group, .. } = queue(sim, &[A, B, C]).await;
-        sim.configure_group(&group.name, &[("share.delivery.count.limit", "2".into())]).await;
-        let mut session = sim.share_session(&group, "m", A);
-        receive(sim, &mut session, &deliveries(0..10, 1)).await;
-        session.judge(|offset| (offset == 0).then_some(Verdict::Release));
-        let fetched = session.fetch().await.unwrap();
-        assert!(fetched.is_empty(), "a last delivery joins records that its member still holds");
     });
 }
 

@@ -364,9 +364,9 @@ fn sarama_and_franz_go_are_asked_again_only_if_nothing_of_the_aborted_transactio
 
 /// `journal/bugs/renamed-sarama-passes-for-kafkajs.md`
 #[test]
-#[should_panic(expected = "the next leader goes on")]
 fn a_watched_producer_cannot_go_on_at_another_leader() {
-    let (mut cluster, left) = after_an_abort();
+    let (cluster, left) = after_an_abort();
+    let mut cluster = cluster.upgraded();
     assert_eq!(cluster.write_as_kafkajs(2, left, 1), Some(Ok(2)));
     cluster.elect(0, 1);
     cluster.wait(200);
@@ -389,5 +389,15 @@ fn a_watched_producer_goes_on_when_its_gateway_first_passes_something_on() {
     let mut elsewhere = produce(&[(0, &small())]);
     elsewhere.topic_data[0].name = shoal_kafka_codec::messages::TopicName("other".into());
     assert_eq!(cluster.call(client, 6, &elsewhere).responses[0].partition_responses[0].error_code, 0);
+    assert_eq!(cluster.write_as_kafkajs(2, client, 2), Some(Ok(3)));
+}
+
+#[test]
+fn a_watched_producer_goes_on_at_its_gateway_after_a_long_pause() {
+    let (mut cluster, _) = after_an_abort();
+    let client = cluster.connect(0);
+    cluster.call(client, 6, &shoal_kafka_codec::messages::MetadataRequest::default().with_topics(None));
+    assert_eq!(cluster.write_as_kafkajs(2, client, 1), Some(Ok(2)));
+    cluster.wait(300_000);
     assert_eq!(cluster.write_as_kafkajs(2, client, 2), Some(Ok(3)));
 }
