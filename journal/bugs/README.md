@@ -3,7 +3,7 @@
 Each has a file that tells how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. A bug's kind is (A) lost data, (B) a wrong answer,
 (C) a crash or hang, (D) a security hole, or (E) another broken promise. What is left of each is under [Known issues](../../docs/known-issues.md).
 
-## Fixed (950)
+## Fixed (951)
 
 - **Lost data:** [a-seed-outvotes-a-survivor](a-seed-outvotes-a-survivor.md), [abandoned-request](abandoned-request.md),
   [another-kafka-brokers-retention-empties-the-copy](another-kafka-brokers-retention-empties-the-copy.md),
@@ -310,7 +310,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [restart-forgets-damage](restart-forgets-damage.md), [restore-claims-an-earlier-backups-commits](restore-claims-an-earlier-backups-commits.md),
   [restore-claims-records-that-it-has-not-restored](restore-claims-records-that-it-has-not-restored.md),
   [restore-in-place-commits-an-aborted-transaction](restore-in-place-commits-an-aborted-transaction.md),
-  [restore-strands-consumers](restore-strands-consumers.md), [retry-with-another-header-is-stored-twice](retry-with-another-header-is-stored-twice.md),
+  [restore-strands-consumers](restore-strands-consumers.md), [retries-after-a-long-cut-are-stored-twice](retries-after-a-long-cut-are-stored-twice.md),
+  [retry-with-another-header-is-stored-twice](retry-with-another-header-is-stored-twice.md),
   [returning-leader-takes-an-aborted-write](returning-leader-takes-an-aborted-write.md), [right-password-called-wrong](right-password-called-wrong.md),
   [safe-commit-has-the-newest-ones-metadata](safe-commit-has-the-newest-ones-metadata.md),
   [sarama-lists-topics-without-their-configs](sarama-lists-topics-without-their-configs.md),
@@ -670,7 +671,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [refused-voter-cannot-stand-in](refused-voter-cannot-stand-in.md), [two-of-three-return-in-vain](two-of-three-return-in-vain.md),
   [wiped-plus-dead-stops](wiped-plus-dead-stops.md).
 
-## There was no time for these (33)
+## There was no time for these (31)
 
 - **Lost data:** [clone-with-its-memory-is-the-original](clone-with-its-memory-is-the-original.md),
   [given-up-change-undoes-a-later-one](given-up-change-undoes-a-later-one.md), [reverted-machine-stays-trusted](reverted-machine-stays-trusted.md),
