@@ -248,3 +248,34 @@ fn late_messages_of_replaced_runs_do_not_pass_for_a_blackout() {
         assert!(world.leader() == Some(leader) && !world.quorum(leader).may_have_gone_back());
     }
 }
+
+/// Seed 5010288 at 88dcde9e. There the log came from a backup, and here the runs die before anybody has heard them.
+#[test]
+fn late_messages_of_runs_that_the_log_does_not_know_do_not_pass_for_a_blackout() {
+    let (mut world, voters) = formed::<3>();
+    let late = voters.map(|n| {
+        world.cut_power(n);
+        world.held.extend((0..3).map(|to| ((n, to), Vec::new())));
+        world.start(n);
+        world.run(ms(700));
+        world.cut_power(n);
+        let sent = Vec::from_iter(std::mem::take(&mut world.held).into_values().flatten());
+        world.start(n);
+        world.settle();
+        (n, sent)
+    });
+    let deposed = world.leader().unwrap();
+    world.isolate(&[deposed]);
+    world.until(ms(10_000), |world| world.leader().is_some_and(|it| it != deposed));
+    world.cuts.clear();
+    world.settle();
+    let leader = world.leader().unwrap();
+    for (n, sent) in late.into_iter().filter(|it| it.0 != leader) {
+        world.held.insert((n, leader), sent);
+        world.release(n, leader);
+    }
+    for _ in 0..300 {
+        world.run(ms(1));
+        assert!(world.leader() == Some(leader) && !world.quorum(leader).may_have_gone_back());
+    }
+}

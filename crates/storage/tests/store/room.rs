@@ -138,12 +138,12 @@ fn removed_logs_whose_batches_are_smaller_than_a_block_give_back_their_room() {
 #[test]
 fn the_reserve_has_a_block_for_each_log_that_has_one_small_batch() {
     let mut rig = with_real_limits();
-    (0..3000).for_each(|index| rig.lead(partition(index), Retention::default()));
+    (0..10_000).for_each(|index| rig.lead(partition(index), Retention::default()));
     append(&mut rig, 0, 2 << 20);
     run(&mut rig, 2000);
-    (0..3000).for_each(|index| drop(append(&mut rig, index, 1)));
+    (0..10_000).for_each(|index| drop(append(&mut rig, index, 1)));
     run(&mut rig, 5);
-    assert!(shoal_disk::Reserve::size_on(&rig.disk) > 3000 * shoal_disk::BLOCK as u64);
+    assert!(shoal_disk::Reserve::size_on(&rig.disk) > 10_000 * shoal_disk::BLOCK as u64);
 }
 
 /// The same. Here no checkpoint can be written for lack of an inode.
