@@ -20,6 +20,8 @@ It sets its log aside from that batch on, and cuts it off (`may_lead` in `replic
 
 **The test.** `a_deposed_leader_that_takes_over_commits_no_write_of_the_next_transaction`, with and without a reboot. Without the fix it committed both records. We had expected an override in that history, but it has only a take-over and an election.
 
+**The same mistake.** [The reminders of aborts](forced-leader-commits-an-aborted-record.md) counted only after an override, though a take-over can bring back a leader that has missed a marker too. Now they count after both. `so_does_a_leader_that_a_take_over_has_brought_back` fails without that.
+
 **The cost.** The batch may be of the open transaction after all, and the lost brokers may have confirmed it and others behind it. Those are then lost with all else that only they confirmed, but are kept in a file that the status shows. The partition has no leader until that is written, which takes room.
 
 **The seeds' check sees it only by chance,** since it waives this after lost records. Keeping such a record with its original made the seed pass. A second reader found that weaker, so it was taken back.

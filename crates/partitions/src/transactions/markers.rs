@@ -111,7 +111,7 @@ pub(super) fn append_lacking(
     Ok(())
 }
 
-/// What the producer has had open since before a leader was forced, which may have missed its marker.
+/// What the producer has had open since before a leader was forced or decisions were lost. The log may have missed its marker.
 pub(super) fn open_at_override(
     image: &Image,
     id: PartitionId,
@@ -119,7 +119,7 @@ pub(super) fn open_at_override(
     producer: i64,
 ) -> Option<ProducerEpoch> {
     let open = log.transactions().open().get(&producer)?;
-    let is_older = image.election_history(id)?.has_override_after(log.epoch_at(open.first));
+    let is_older = image.election_history(id)?.may_have_changed_after(log.epoch_at(open.first));
     is_older.then_some(ProducerEpoch { id: producer, epoch: open.epoch })
 }
 

@@ -290,6 +290,15 @@ fn a_transaction_that_was_open_at_a_promotion_is_aborted_without_an_inquest() {
 /// The coordinator takes the first transaction's marker for confirmed, and the partition's log lacks it, as a forced leader's may.
 #[test]
 fn a_forced_leader_that_has_missed_an_end_commits_only_what_was_committed() {
+    miss_an_end(|history, epoch| history.add_override(epoch, 1));
+}
+
+#[test]
+fn so_does_a_leader_that_a_take_over_has_brought_back() {
+    miss_an_end(ElectionHistory::add_take_over);
+}
+
+fn miss_an_end(recover: fn(&mut ElectionHistory, shoal_base::LeaderEpoch)) {
     for (commits, writes_again) in [(false, false), (false, true), (true, false), (true, true)] {
         let mut cluster = cluster();
         let (mut producer, id) = (Producer::new(&mut cluster, Explicit), partition(0));
@@ -303,7 +312,7 @@ fn a_forced_leader_that_has_missed_an_end_commits_only_what_was_committed() {
         cluster.wait(100);
 
         let mut history = ElectionHistory::default();
-        history.add_override(cluster.image.partition(id).unwrap().epoch.next(), 1);
+        recover(&mut history, cluster.image.partition(id).unwrap().epoch.next());
         cluster.commit([Record::ElectionHistoryChanged(id, Box::new(history))]);
         cluster.hand_over(id, Some(0));
         assert_eq!(cluster.readable(0), (0, true));
