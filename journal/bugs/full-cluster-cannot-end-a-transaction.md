@@ -17,7 +17,7 @@
 **The fix.** While a full disk has half of its margin of 8 MB left, the leaders and in-sync followers of `__transaction_state` go on storing batches. So the time-out is recorded, and retention passes the transaction without its marker. The other half stays for followers that must reach an epoch's start.
 A broker that has a partition of that topic keeps such a margin in its reserve too, where no other program can take it.
 
-**What failed.** A larger reserve alone. A broker that has stored little kept none at all, and its first segment then raised its needs when the disk was already full.
+**What failed.** A larger reserve alone. A broker that has stored little kept none at all, and its first segment then raised its needs when the disk was already full. And at first each decider knew only of its own partitions. In seed 1114 two then disagreed on whether the disk was full, and woke each other without end.
 
 **The tests.** The case of this name, `a_coordinator_aborts_a_transaction_in_the_margin_of_full_disks`, and `retention_passes_a_transaction_that_has_timed_out_although_every_disk_is_full`.
 

@@ -26,6 +26,8 @@ pub(super) struct Measures {
     asked_bytes: u64,
     /// What unbundling all would take, before it frees anything.
     pub bundled_bytes: u64,
+    /// It has a log in which transactions are ended, which retention may have to wait for.
+    keeps_decisions: bool,
 }
 
 impl Measures {
@@ -35,6 +37,7 @@ impl Measures {
             free_bytes: disk.free_bytes()?,
             asked_bytes: 0,
             bundled_bytes: 0,
+            keeps_decisions: false,
         })
     }
 
@@ -49,15 +52,13 @@ pub(super) struct Room {
     pub measure_at: Option<Moment>,
     /// Whether records were deleted that the WAL's files may still hold. Other stores pass it on to the keeper.
     pub has_deleted: bool,
-    /// It has a log in which transactions are ended, which retention may have to wait for.
-    keeps_decisions: bool,
     /// Segments that have been removed since the last round, and are to have holes made.
     pub removed: Vec<Segment>,
 }
 
 impl Room {
     pub fn with(measures: Measures) -> Self {
-        Self { measures, measure_at: None, has_deleted: false, keeps_decisions: false, removed: Vec::new() }
+        Self { measures, measure_at: None, has_deleted: false, removed: Vec::new() }
     }
 }
 
@@ -117,7 +118,7 @@ impl Store {
 
     /// From now on the reserve holds a margin too, since another program may take the one that is free.
     pub fn keep_room_for_decisions(&mut self) {
-        self.room.keeps_decisions = true;
+        self.meet(|state| state.measures.keeps_decisions = true);
     }
 
     pub fn has_half_its_margin(&self) -> bool {
@@ -156,7 +157,7 @@ impl Store {
 
     /// Until then no deletion could free anything, so an idle broker keeps no reserve.
     fn has_stored_much(&self) -> bool {
-        self.upkeep.last_file() > 0 || self.wal.has_room_to_spare() || self.room.keeps_decisions
+        self.upkeep.last_file() > 0 || self.wal.has_room_to_spare() || self.room.measures.keeps_decisions
     }
 
     /// The WAL's files are kept at their largest size, since overwriting is cheap. But they may be all
@@ -172,7 +173,8 @@ impl Store {
         if !self.has_stored_much() {
             return (None, false);
         }
-        let (needed, extra) = (self.room_needed(), u64::from(self.room.keeps_decisions) * self.limits.margin);
+        let (needed, extra) =
+            (self.room_needed(), u64::from(self.room.measures.keeps_decisions) * self.limits.margin);
         let has_grown = needed + extra > self.room.measures.asked_bytes;
         if has_grown {
             let asked = ahead_of(needed) + extra;
