@@ -17,7 +17,7 @@ EPOLL_WAIT = {"x86_64": "232", "aarch64": "22"}[os.uname().machine]
 
 
 @contextmanager
-def data_thread_stopped(cluster, broker, is_stopped=FAULT):
+def data_thread_stopped(cluster, broker, is_stopped=FAULT, anywhere=False):
     """By ptrace, between two turns. One that stops amid a sync is a disk that hangs: another thread then takes its turns."""
     tasks = Path(f"/proc/{cluster.running[broker].pid}/task").iterdir()
     task = next(task for task in tasks if (task / "comm").read_text() == "data\n")
@@ -26,7 +26,7 @@ def data_thread_stopped(cluster, broker, is_stopped=FAULT):
     def stop():
         assert LIBC.ptrace(0x4206, thread, 0, 0) == LIBC.ptrace(0x4207, thread, 0, 0) == 0  # seize, and interrupt
         os.waitpid(thread, 0x40000000)  # __WALL
-        is_between_turns = (task / "syscall").read_text().split()[0] == EPOLL_WAIT
+        is_between_turns = anywhere or (task / "syscall").read_text().split()[0] == EPOLL_WAIT
         is_between_turns or LIBC.ptrace(17, thread, 0, 0)  # detach
         return is_between_turns
 
@@ -55,7 +55,7 @@ def stuck_thread_keeps_its_clients(cluster):
     cluster.grow(3)
     link = connect(2, timeout=TOO_LONG_S)
     time.sleep(0.5)
-    with data_thread_stopped(cluster, 2):
+    with data_thread_stopped(cluster, 2, anywhere=True):
         try:
             for client in ("an old client", "a newcomer"):
                 link.sendall(frame(18, 0, b""))

@@ -53,12 +53,14 @@ def share_locks_run_out_unless_renewed(cluster):
     workers.start("Java", 3, "share.acquire.mode=record_limit", "max.poll.records=1")
     order(cluster, ["renew", "overrun", "accept"])
     overrun = ["got 1", "accept 1 InvalidRecordStateException", "got 2", "accept 2 ok"]
+    end = time.monotonic() + 60
     until(60, lambda: (0, 1) in workers.settled() and len(workers.stories()[0, 1]) in (4, 6))
     at = {(it.deed, it.delivery): it.ms for it in workers.events() if it.place == (0, 1)}
     # Java may go on fetching for the member that sleeps. If that gets the record again, it sees it only after a second whole lock.
     if len(at) == 6 and at["got", 2] >= at["accept", 1] and at["got", 3] - at["got", 1] > 3500:
         overrun[-1:] = ["accept 2 InvalidRecordStateException", "got 3", "accept 3 ok"]
-    return workers.unless_told({(0, 0): ["got 1", "renew 1 ok", "accept 1 ok"], (0, 1): overrun, (0, 2): ACCEPTED})
+    due = {(0, 0): ["got 1", "renew 1 ok", "accept 1 ok"], (0, 1): overrun, (0, 2): ACCEPTED}
+    return workers.unless_told(due, max(0, end - time.monotonic()))
 
 
 @case(ci=True)
