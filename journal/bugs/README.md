@@ -695,9 +695,10 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [restless-producer-of-kafka-stops-cuts](restless-producer-of-kafka-stops-cuts.md),
   [slow-journal-costs-a-follower-its-place](slow-journal-costs-a-follower-its-place.md), [stock-clients-wait-a-minute](stock-clients-wait-a-minute.md).
 
-## No test shows these yet (18)
+## No test shows these yet (19)
 
-- **Wrong answers:** [replicas-of-0-4-0-stay-wrong](replicas-of-0-4-0-stay-wrong.md).
+- **Wrong answers:** [follower-of-a-deposed-leader-keeps-a-joined-write](follower-of-a-deposed-leader-keeps-a-joined-write.md),
+  [replicas-of-0-4-0-stay-wrong](replicas-of-0-4-0-stay-wrong.md).
 - **Crashes and hangs:** [groups-stand-amid-dense-faults](groups-stand-amid-dense-faults.md),
   [groups-wait-long-under-repeated-faults](groups-wait-long-under-repeated-faults.md),
   [late-messages-put-off-elections-after-an-adoption](late-messages-put-off-elections-after-an-adoption.md),

@@ -9,7 +9,7 @@
 **The cause.** The deposed leader had the previous transaction open, since its marker went to the new leader. The next transaction's write needed no permit there, and joined it. The survivor also had the previous decision, whose marker then committed both.
 
 **The fix.** A producer begins its next transaction only once the marker is committed, so such a batch lies beyond the high watermark. A replica that is about to lead after a take-over or an override looks there for a batch that has joined an open transaction.
-It sets its log aside from that batch on, and cuts it off (`may_lead` in `replication/src/safekeeping.rs`). A trusted follower does so only where the other replicas are enough to have stored that marker without it and its leader.
+It sets its log aside from that batch on, and cuts it off (`may_lead` in `replication/src/safekeeping.rs`). It does so if it wrote that batch as a leader, or was forced, or was elected among restarted replicas. [A trusted follower does not](follower-of-a-deposed-leader-keeps-a-joined-write.md).
 
 | What lost, on reading | Why |
 |---|---|
@@ -22,6 +22,6 @@ It sets its log aside from that batch on, and cuts it off (`may_lead` in `replic
 
 **The same mistake.** [The reminders of aborts](forced-leader-commits-an-aborted-record.md) counted only after an override, though a take-over can bring back a leader that has missed a marker too. Now they count after both. `so_does_a_leader_that_a_take_over_has_brought_back` fails without that.
 
-**The cost.** The batch may be of the open transaction after all, and the lost brokers may have confirmed it and others behind it. Those are then lost with all else that only they confirmed, but are kept in a file that the status shows. The partition has no leader until that is written, which takes room.
+**The cost.** The batch may be of the open transaction after all, and the lost brokers may have confirmed it and others behind it. Those are then lost with all else that only they confirmed, but are kept in a file that the status shows. A consumer that is not `read_committed` may also have read the last of them. The partition has no leader until that is written, which takes room.
 
 **The seeds' check sees it only by chance,** since it waives this after lost records. Keeping such a record with its original made the seed pass. A second reader found that weaker, so it was taken back.

@@ -7,7 +7,7 @@
 //! its caller is run again when that is done.
 
 use shoal_base::{LeaderEpoch, Offset, PartitionId, mark};
-use shoal_metadata::{Image, Partition, Topic};
+use shoal_metadata::{Image, Topic};
 use shoal_storage::{Certainty, Log, Parting};
 
 use crate::context::Context;
@@ -35,7 +35,7 @@ pub fn may_cut(cx: &mut Context, id: PartitionId, parting: Parting) -> bool {
 /// A leader that has been deposed unawares lacks its successor's markers, so a batch of a producer's next transaction joins the
 /// one that it still has open. Nothing in the batch shows that, and the earlier commit would take it along. So a log that may
 /// hold such a batch is cut before it. This replica has had no part in acknowledging anything from there on.
-pub fn may_lead(cx: &mut Context, id: PartitionId, partition: &Partition) -> bool {
+pub fn may_lead(cx: &mut Context, id: PartitionId) -> bool {
     let (log, history) = (cx.log(id), cx.image.election_history(id));
     let agreed = log.agreed_epoch();
     let Some(history) = history.filter(|it| it.may_have_changed_after(agreed)) else { return true };
@@ -45,8 +45,8 @@ pub fn may_lead(cx: &mut Context, id: PartitionId, partition: &Partition) -> boo
     let writer = log.epoch_entry_at(from).and_then(|it| it.writer);
     let may_have_written = history.given_up_from(agreed).is_some()
         || writer.is_none_or(|it| it == cx.me.incarnation || cx.disk.store.follows_run(it));
-    // A follower has it only if the others could store that marker without it and its leader.
-    if !may_have_written && partition.replicas.len() < 2 + partition.lowest_min_isr() {
+    // A trusted follower's high watermark lags, and consumers may have read what lies beyond it.
+    if !may_have_written {
         return true;
     }
     let is_kept = cx.disk.store.set_aside(id, from, Certainty::Unconfirmed);

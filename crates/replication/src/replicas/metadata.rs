@@ -140,7 +140,7 @@ impl Replicas {
             self.with_forgotten_skips.insert(id);
         }
         let begins_to_lead = partition.leader == Some(cx.me.id) && !self.roles.contains_key(&id);
-        if begins_to_lead && !may_lead(cx, id, partition) || !self.meet_tier(id, partition) {
+        if begins_to_lead && !may_lead(cx, id) || !self.meet_tier(id, partition) {
             return;
         }
         let cx = &mut self.cx;
