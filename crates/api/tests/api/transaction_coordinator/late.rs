@@ -433,3 +433,32 @@ fn an_end_that_lay_at_a_proxy_while_its_coordinator_moved_away_and_back_ends_no_
 fn one_counts_whose_client_may_be_kafkajs() {
     assert!(end_counts_after_a_move_away_and_back("", true, false));
 }
+
+/// KafkaJS and Sarama 1.45 need not ask for the versions. Each step here is the first request of a new connection.
+#[test]
+fn a_client_without_a_handshake_commits_with_at_most_one_repeat_of_each_step() {
+    let cluster = &mut cluster();
+    let mut producer = Producer::new(cluster, Explicit);
+    for (round, commits) in [true, false, true, true].into_iter().enumerate() {
+        let step = |ask: &dyn Fn(&mut Cluster, Client) -> Outcome, cluster: &mut Cluster| {
+            let over = cluster.connect(0);
+            if let Err(error) = ask(cluster, over) {
+                assert_eq!((error, ask(cluster, over)), (CoordinatorLoadInProgress, Ok(())));
+            }
+            cluster.hang_up(over);
+        };
+        step(&|cluster, over| added(&cluster.call(over, 3, &producer.adding(vec![0]))), cluster);
+        producer.write_without_adding(cluster, 0).unwrap();
+        step(&|cluster, over| outcome(cluster.call(over, 3, &producer.adding_offsets()).error_code), cluster);
+        let offsets = producer.committing(round as i64);
+        step(
+            &|cluster, over| outcome(cluster.call(over, 3, &offsets).topics[0].partitions[0].error_code),
+            cluster,
+        );
+        let end = EndTxnRequest::default().with_transactional_id(id()).with_committed(commits);
+        let end = end.with_producer_id(producer.me.id.into()).with_producer_epoch(producer.me.epoch);
+        step(&|cluster, over| outcome(cluster.call(over, 3, &end).error_code), cluster);
+        cluster.wait(100);
+    }
+    assert_eq!((cluster.readable(0), cluster.stable_offset()), ((3, false), Ok(3)));
+}

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use kafka_protocol::messages::{ProduceRequest, TransactionalId};
+use kafka_protocol::messages::{ApiVersionsRequest, ProduceRequest, TransactionalId};
 use shoal_base::{ProducerEpoch, Sequence};
 use shoal_records::{BatchBuilder, Codec};
 use tracing::debug;
@@ -216,6 +216,12 @@ impl Writer {
         let (sim, route) = (&self.sim, self.routes.get_mut(via).expect("it has been chosen"));
         route.staleness = self.lateness;
         let connection = route.connection().await;
+        // By its name it is spared the refusal after an abort, which would make its own abort hang.
+        let is_librdkafka = self.habit == Habit::InfersSuccess;
+        if is_librdkafka {
+            let greeting = ApiVersionsRequest::default().with_client_software_name(text("librdkafka"));
+            connection.call(&greeting, 3, self.request_timeout).await?;
+        }
         let (leader, mut sent) = (sim.leader_of(&unacknowledged[0].partition), unacknowledged.clone());
         sent.retain(|batch| sim.leader_of(&batch.partition) == leader);
         let requests = || sent.chunk_by(|a, b| a.round == b.round);
@@ -244,6 +250,7 @@ impl Writer {
                 {
                     Ok(()) => acknowledge(sim, batch, answer.base_offset, unacknowledged),
                     Err(_) if answer.error_message.as_ref().is_some_and(|it| it.contains(ASKED_AGAIN)) => {
+                        assert!(!is_librdkafka, "librdkafka is asked to repeat a write after an abort");
                         is_asked_again = true
                     }
                     Err(Trouble::Refused(error)) if !error.is_retriable() => {
