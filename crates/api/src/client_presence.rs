@@ -182,7 +182,7 @@ impl ClientPresence {
         let heard_by = |index| if index <= self.last.index { self.last.at } else { now };
         let precedes = |since: Point, index| since.index < index && heard_by(index) - since.at >= YOUTH;
         let needs_new_byte = self.previous.index.max(self.present.index) < fenced.index;
-        if self.opened.index < fenced.index.max(fenced.grave_index)
+        if self.opened.index < fenced.grave_index
             || precedes(self.waits_since, fenced.index) && self.present.index < fenced.index
             || self.recent_outage().is_some_and(|began| precedes(began, fenced.index))
             || needs_new_byte && self.has_spent_byte
