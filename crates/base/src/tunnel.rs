@@ -19,6 +19,8 @@ pub enum TunnelMessage {
     Contested(u32, BrokerId),
     /// The client at this address, whose id has this checksum, has begun as only KafkaJS does.
     OfKafkaJs(IpAddr, u32),
+    /// A client of Java whose id has this checksum has just been made.
+    Started(u32),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -57,33 +57,7 @@ pub fn may_share_a_record(
     most_bytes: usize,
     inflated: &mut usize,
 ) -> Result<bool, RecordError> {
-    share_a_record(sent, stored, most_bytes, inflated, false)
-}
-
-/// The same for a record that its producer has also given the same timestamp.
-pub fn may_share_a_dated_record(
-    sent: &NewBatch,
-    stored: &Batch,
-    most_bytes: usize,
-    inflated: &mut usize,
-) -> Result<bool, RecordError> {
-    share_a_record(sent, stored, most_bytes, inflated, true)
-}
-
-fn share_a_record(
-    sent: &NewBatch,
-    stored: &Batch,
-    most_bytes: usize,
-    inflated: &mut usize,
-    is_dated: bool,
-) -> Result<bool, RecordError> {
-    let hash = |it: Record<'_>| {
-        BuildHasherDefault::<DefaultHasher>::new().hash_one((
-            it.key,
-            it.value,
-            is_dated.then_some(it.created),
-        ))
-    };
+    let hash = |it: Record<'_>| BuildHasherDefault::<DefaultHasher>::new().hash_one((it.key, it.value));
     with_records(sent, stored, most_bytes, inflated, |new, old| {
         let mut kept = BTreeSet::new();
         while let Some(record) = old.next_record()? {
@@ -91,6 +65,26 @@ fn share_a_record(
         }
         while let Some(record) = new.next_record()? {
             if kept.contains(&hash(record)) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    })
+}
+
+/// Whether the first record of `sent` is among so many of `stored`, with the timestamp that its producer gave it. The limit is as for [`likeness`].
+pub fn begins_among(
+    sent: &NewBatch,
+    stored: &Batch,
+    records: usize,
+    most_bytes: usize,
+    inflated: &mut usize,
+) -> Result<bool, RecordError> {
+    with_records(sent, stored, most_bytes, inflated, |new, old| {
+        let Some(first) = new.next_record()? else { return Ok(false) };
+        for _ in 0..records {
+            let Some(it) = old.next_record()? else { break };
+            if (it.created, it.key, it.value) == (first.created, first.key, first.value) {
                 return Ok(true);
             }
         }

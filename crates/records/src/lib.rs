@@ -14,7 +14,7 @@ mod varint;
 pub use allowance::Allowance;
 pub use build::{BatchBuilder, recompress, retain, with_tombstones};
 pub use codec::{Codec, Compression};
-pub use compare::{Likeness, has_same_bytes, likeness, may_share_a_dated_record, may_share_a_record};
+pub use compare::{Likeness, begins_among, has_same_bytes, likeness, may_share_a_record};
 pub use marker::{marker_batch, marker_of};
 pub use read::{MAX_INFLATED_BYTES, Record, Records};
 pub use validate::{Validated, validate};

@@ -31,6 +31,7 @@ impl Handler for DeleteTopicsRequest {
         let named = all.iter().filter(|asked| asked.name.is_some());
         let doomed = named.filter_map(|asked| find(call.replicas.image(), &call.to.rights, asked).ok());
         let client = api.connections.fence(call.to.connection).map_or(0, |fence| fence.deleter);
+        api.repeated_deletions.hears_of_starts = call.replicas.image().version >= crate::gateway::SINCE;
         let suspects = api.repeated_deletions.admit(
             call.now.at,
             (

@@ -4,7 +4,7 @@
 //! So a broker notes the deletions whose answers may not have been read, and refuses what may be their repeat with an error that
 //! no client retries by itself. Whoever means it asks once more. An answer counts as read if its connection goes on, or closes
 //! long before its client would have given up. Java numbers its requests across connections, which shows more: whether the
-//! client that asks can be the one that asked before.
+//! client that asks can be the one that asked before. A tool's next run also begins at zero, which the broker that it greets tells all others.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -34,6 +34,8 @@ pub(crate) struct RepeatedDeletions {
     closed: Vec<ConnectionId>,
     /// When the image lost each topic, and whether the controller, which clients ask, was replaced about then.
     seen: BTreeMap<String, (Moment, bool)>,
+    /// The cluster's version has that message.
+    pub hears_of_starts: bool,
     controller: Option<BrokerId>,
     replaced: Option<Moment>,
 }
@@ -100,6 +102,17 @@ impl RepeatedDeletions {
         Failure::new(ErrorCode::PolicyViolation, message)
     }
 
+    /// Whether some broker may suspect a client that has closed.
+    pub fn are_recent(&mut self, now: Moment) -> bool {
+        self.forget_old(now);
+        !self.seen.is_empty()
+    }
+
+    /// Another client has this checksum of its id now, so one that closed after its answer has ended.
+    pub fn handle_started(&mut self, client: u32) {
+        self.unread.retain(|_, it| it.client != client || !it.has_closed_early);
+    }
+
     pub fn handle_next_request(&mut self, connection: ConnectionId) {
         self.unread.remove(&connection);
     }
@@ -125,7 +138,9 @@ impl RepeatedDeletions {
     pub fn poll(&mut self, now: Moment, controller: Option<BrokerId>) {
         for connection in self.closed.drain(..) {
             match self.unread.get_mut(&connection).filter(|it| now < it.doubted_from) {
-                Some(Deletion { number: Some(_), has_closed_early, .. }) => *has_closed_early = true,
+                Some(Deletion { number: Some(_), has_closed_early, .. }) if self.hears_of_starts => {
+                    *has_closed_early = true
+                }
                 Some(_) => _ = self.unread.remove(&connection),
                 None => {}
             }

@@ -21,6 +21,13 @@ impl Handler for ApiVersionsRequest {
 
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
         api.connections.note_greeting(call.to.connection, &self);
+        if api.connections.profile(call.to.connection).has_just_been_made()
+            && call.replicas.image().version >= crate::gateway::SINCE
+            && api.repeated_deletions.are_recent(call.now.at)
+            && let Some((_, client)) = api.connections.client_name(call.to.connection)
+        {
+            api.gateway.tell_all(shoal_base::TunnelMessage::Started(client), call.replicas);
+        }
         // Java asks for metadata over a connection that it has before it opens another, so a broker that
         // is cut off must keep new connections from becoming usable too.
         let Some(call) = api.unless_cut_off(call) else { return };

@@ -251,6 +251,11 @@ impl ClientProfile {
         is_greeting_of_librdkafka(greeting)
     }
 
+    /// Known only of Java, whose first connection this then is.
+    pub fn has_just_been_made(self) -> bool {
+        self.is_java && self.first_correlation == 0
+    }
+
     pub fn repeating(self, header: Header) -> Repeating {
         if self.is_java {
             Repeating::Numbered { first: self.first_correlation, last: header.correlation }

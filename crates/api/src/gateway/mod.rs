@@ -85,7 +85,7 @@ impl Gateway {
     }
 
     /// Every live broker, and this one too.
-    fn tell_all(&mut self, said: TunnelMessage, replicas: &ReplicaHandle) {
+    pub fn tell_all(&mut self, said: TunnelMessage, replicas: &ReplicaHandle) {
         for broker in replicas.image().brokers().filter(|it| it.is_live()).map(|it| it.id()) {
             let is_around = replicas.lacks_link_to(broker);
             self.post.push_back((FarEnd { broker, tunnel: 0, is_around }, said.clone()));
@@ -155,6 +155,7 @@ impl Api {
             TunnelMessage::OfKafkaJs(host, id) => {
                 self.gateway.marked.get_or_insert_default().insert((host, id), ())
             }
+            TunnelMessage::Started(client) => self.repeated_deletions.handle_started(client),
             TunnelMessage::ToGateway(said) => self.hear_from_leader(now, from, said, replicas),
         }
     }

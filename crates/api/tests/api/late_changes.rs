@@ -162,7 +162,16 @@ fn any_broker_refuses_it_once_if_the_controller_failed_about_then() {
 /// One client deletes the topic, which is then made anew. Gives whether the next one's deletion reaches the controller. Each
 /// connection has its first correlation id.
 fn deletes_again(software: &'static str, [first, second]: [i32; 2], closes_at_once: bool) -> bool {
-    let mut cluster = Cluster::new(1);
+    deletes_after(software, [first, second], closes_at_once, |_| {})
+}
+
+fn deletes_after(
+    software: &'static str,
+    [first, second]: [i32; 2],
+    closes_at_once: bool,
+    between: fn(&mut Cluster),
+) -> bool {
+    let mut cluster = Cluster::new(1).upgraded();
     follow(&mut cluster, 0);
     let delete = |cluster: &mut Cluster, correlation| {
         let client = cluster.greet_with(0, software, ("", correlation));
@@ -176,6 +185,7 @@ fn deletes_again(software: &'static str, [first, second]: [i32; 2], closes_at_on
     cluster.create(TOPIC, Uuid::from_u128(5), 1);
     closes_at_once.then(|| cluster.hang_up(client));
     cluster.wait(6000);
+    between(&mut cluster);
     delete(&mut cluster, second).is_some()
 }
 
@@ -185,6 +195,7 @@ fn javas_repeat_of_a_deletion_is_told_from_a_second_run_of_a_tool_by_its_correla
         assert!(!deletes_again("apache-kafka-java", [2, 4], closes_at_once));
         assert!(deletes_again("apache-kafka-java", [2, 2], closes_at_once));
     }
+    assert!(deletes_after("apache-kafka-java", [2, 6], true, |it| _ = it.greet_as(1, "apache-kafka-java")));
 }
 
 #[test]

@@ -294,7 +294,24 @@ fn a_new_epoch_that_begins_with_a_record_of_the_last_is_refused_and_an_equal_one
         let refused = (ErrorCode::UnknownServerError.code(), -1);
         assert_eq!([write(0, 0, &[1]), write(0, 1, &[2])], [(0, 0), (0, 1)]);
         assert_eq!([write(1, 0, &[1]), write(2, 0, &[2, 3]), write(3, 0, &[4])], [refused, refused, (0, 2)]);
-        assert_eq!(write(14, 0, &[4]), (0, 3), "the application insists");
+        assert_eq!(write(3, 1, &[5, 6, 7]), (0, 3));
+        assert_eq!(write(99, 0, &[6, 7]), refused, "its first record has timed out");
+    }
+}
+
+#[test]
+fn a_busy_producers_new_epoch_waits_for_no_comparisons() {
+    let mut cluster = Cluster::new(40);
+    for (epoch, time) in [(0, 1), (1, 1), (2, 2)] {
+        for index in 0..40 {
+            let sequence = Sequence { producer: 1, epoch, first: 0, last: 0 };
+            assert_eq!(
+                cluster
+                    .write(index, &batch(&[time], 900_000 + epoch as usize, Codec::None, Some(sequence)))
+                    .error_code,
+                0
+            );
+        }
     }
 }
 

@@ -6,7 +6,7 @@
 //! | Epoch and sequence | Its producer's transaction | Contents | Answer |
 //! |---|---|---|---|
 //! | An older epoch | | | `StaleEpoch` |
-//! | A newer epoch's first | None | A record of the last epoch's, with its timestamp | `Renumbered` |
+//! | A newer epoch's first | None | It begins with a record of the last epoch's, with its timestamp | `Renumbered` |
 //! | The next, or a newer epoch's first | | | New |
 //! | Further ahead, or midway for a producer that the log does not know | | | `OutOfOrder`, or new as a [`SequenceHint::First`] |
 //! | Perhaps used, by an evicted producer | | | `Unknowable`, or new as a [`SequenceHint::Replacement`], [`SequenceHint::NewEpoch`] or [`SequenceHint::Redone`] |
@@ -37,9 +37,7 @@ use std::task::Poll;
 use std::time::Duration;
 
 use shoal_base::{Batch, BrokerId, NewBatch, Offset, PartitionId, Sequence};
-use shoal_records::{
-    Likeness, RecordError, has_same_bytes, likeness, may_share_a_dated_record, may_share_a_record,
-};
+use shoal_records::{Likeness, RecordError, begins_among, has_same_bytes, likeness, may_share_a_record};
 use shoal_storage::{Lookup, Original, SequenceCheck};
 
 use super::Leader;
@@ -51,8 +49,6 @@ use crate::notice::{Notice, Refusal, SequenceHint, Writer};
 /// What all comparisons of a broker may go through in a second, since writers wait meanwhile.
 const COMPARED_BYTES_A_SECOND: usize = 16 << 20;
 const CHECKSUMS_A_MESSAGE: usize = 4096;
-/// Each refusal costs a client an epoch, and it has no more batches in doubt. After that, it is the application that repeats the record.
-const EPOCHS_IN_DOUBT: i16 = 10;
 
 enum Verdict {
     Retry(Original),
@@ -197,13 +193,25 @@ impl Leader {
         batch: &NewBatch,
         sequence: Sequence,
     ) -> Result<Option<SequenceCheck>, Refusal> {
-        let last = cx.log(self.id).last_epoch_of_producer(sequence.producer);
-        let last = last.filter(|it| (1..=EPOCHS_IN_DOUBT).contains(&sequence.epoch.saturating_sub(it.0)));
-        for original in Vec::from_iter(last.into_iter().flat_map(|it| it.1)) {
+        let last =
+            cx.log(self.id).last_epoch_of_producer(sequence.producer).filter(|it| it.0 < sequence.epoch);
+        let created = batch.header().base_timestamp();
+        let originals =
+            Vec::from_iter(last.into_iter().flat_map(|it| it.1).filter(|it| created <= it.max_timestamp));
+        // Only here, or a batch with several comparisons might never get through all.
+        if !originals.is_empty() {
+            may_compare(cx)?;
+        }
+        for original in originals {
             let Poll::Ready(stored) = read(cx, self.id, &original) else { return Ok(None) };
-            let shares =
-                stored.map(|it| within_budget(cx, batch, &it, may_share_a_dated_record)).transpose()?;
-            if shares.flatten() == Some(true) {
+            let Some(stored) = stored else { continue };
+            // A busy producer's next batch begins in the millisecond in which its last one ended.
+            let (records, mut bytes) =
+                if created < original.max_timestamp { (usize::MAX, stored.len()) } else { (1, 0) };
+            let is_renumbered =
+                begins_among(batch, &stored, records, COMPARED_BYTES_A_SECOND, &mut bytes) == Ok(true);
+            charge_comparison(cx, bytes);
+            if is_renumbered {
                 return Ok(Some(SequenceCheck::Renumbered));
             }
         }
@@ -293,13 +301,19 @@ fn within_budget<T>(
     stored: &Batch,
     comparison: impl FnOnce(&NewBatch, &Batch, usize, &mut usize) -> Result<T, RecordError>,
 ) -> Result<Option<T>, Refusal> {
-    if !cx.broker.comparisons.debt(cx.now.at).is_zero() {
-        return Err(Refusal::Overdue);
-    }
+    may_compare(cx)?;
     let mut bytes = batch.len() + stored.len();
     let found = comparison(batch, stored, COMPARED_BYTES_A_SECOND, &mut bytes).ok();
+    charge_comparison(cx, bytes);
+    Ok(found)
+}
+
+fn may_compare(cx: &mut Context) -> Result<(), Refusal> {
+    if cx.broker.comparisons.debt(cx.now.at).is_zero() { Ok(()) } else { Err(Refusal::Overdue) }
+}
+
+fn charge_comparison(cx: &mut Context, bytes: usize) {
     cx.broker
         .comparisons
         .take(cx.now.at, Duration::from_secs_f64(bytes as f64 / COMPARED_BYTES_A_SECOND as f64));
-    Ok(found)
 }

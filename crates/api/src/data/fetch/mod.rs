@@ -119,6 +119,10 @@ impl Handler for FetchRequest {
                 let job = Job::of_fetch(now.at, to, *self, replicas.image());
                 return api.pass_on(now, job, replicas);
             }
+            // After a refusal it would join its group again, and then wait for the offsets of every partition.
+            if has_a_gateway && replicas.is_cut_off() {
+                return api.connections.close(connection, Reason::GatewayChanged);
+            }
         }
         let (fetches, connections) = (&mut api.fetches, &mut api.connections);
         let me = replicas.own_registration().map(|me| me.id());
