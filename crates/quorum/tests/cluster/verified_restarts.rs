@@ -56,6 +56,29 @@ fn folders_that_may_be_clones_elect_and_are_doubted_until_a_run_is_trusted() {
     }
 }
 
+/// `journal/bugs/clone-with-one-rebooted-voter-deletes-production-objects.md`
+#[test]
+fn a_rebooted_voter_that_such_folders_elect_doubts_them_too() {
+    let mut rebooted_leaders = 0;
+    for (seed, rebooted) in (1..=4).flat_map(|seed| (0..3).map(move |n| (seed, n))) {
+        let mut world = World::formed(seed, 3, 3);
+        world.has_sync_watermarks = true;
+        for n in 0..3 {
+            if n == rebooted {
+                world.cut_power(n)
+            } else {
+                world.crash(n)
+            }
+            world.machines[n].disk.replace_by_a_clone();
+        }
+        (0..3).for_each(|n| world.start(n));
+        world.until(ms(10_000), |world| world.leader().is_some());
+        rebooted_leaders += u8::from(world.leader() == Some(rebooted));
+        assert!(world.quorum(world.leader().unwrap()).may_be_a_clone(), "{seed}, {rebooted}");
+    }
+    assert!(rebooted_leaders > 0);
+}
+
 #[test]
 fn a_crash_at_any_moment_of_a_change_of_voters_is_survived() {
     for (moment, leaver) in (0..180).flat_map(|moment| [(moment, 1), (moment, 2)]) {
@@ -243,6 +266,37 @@ fn late_messages_of_replaced_runs_do_not_pass_for_a_blackout() {
     });
     world.held.extend(late);
     followers.into_iter().for_each(|n| world.release(n, leader));
+    for _ in 0..300 {
+        world.run(ms(1));
+        assert!(world.leader() == Some(leader) && !world.quorum(leader).may_have_gone_back());
+    }
+}
+
+/// Seed 5010288 at 88dcde9e. There the log came from a backup, and here the runs die before anybody has heard them.
+#[test]
+fn late_messages_of_runs_that_the_log_does_not_know_do_not_pass_for_a_blackout() {
+    let (mut world, voters) = formed::<3>();
+    let late = voters.map(|n| {
+        world.cut_power(n);
+        world.held.extend((0..3).map(|to| ((n, to), Vec::new())));
+        world.start(n);
+        world.run(ms(700));
+        world.cut_power(n);
+        let sent = Vec::from_iter(std::mem::take(&mut world.held).into_values().flatten());
+        world.start(n);
+        world.settle();
+        (n, sent)
+    });
+    let deposed = world.leader().unwrap();
+    world.isolate(&[deposed]);
+    world.until(ms(10_000), |world| world.leader().is_some_and(|it| it != deposed));
+    world.cuts.clear();
+    world.settle();
+    let leader = world.leader().unwrap();
+    for (n, sent) in late.into_iter().filter(|it| it.0 != leader) {
+        world.held.insert((n, leader), sent);
+        world.release(n, leader);
+    }
     for _ in 0..300 {
         world.run(ms(1));
         assert!(world.leader() == Some(leader) && !world.quorum(leader).may_have_gone_back());
