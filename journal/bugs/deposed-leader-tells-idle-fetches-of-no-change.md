@@ -9,7 +9,7 @@ It is the rest of [deposed-leader-tells-an-old-end](deposed-leader-tells-an-old-
 **The cause.** A session looks only at partitions with news, so an idle one never came to the read barrier. And an answer without an end still had the start.
 
 **The fix.** Before an empty answer, a few *sentinels* come to the barrier: partitions that together have every in-sync broker of the session. A peer's answer for one names the others that have moved.
-If one does not pass, all come to it, and those that fail are told no end and no start.
+If one does not pass, all come to it, and those that fail are told no end. They are told their start only on the controller's word.
 
 **The test.** `a_leader_that_hears_nobody_tells_an_idle_session_of_no_end_and_no_start`.
 

@@ -1,6 +1,6 @@
 # given-up-change-undoes-a-later-one
 
-**Status:** open, no time. **Kind:** A.
+**Status:** open, tried. **Kind:** A.
 
 **Feature:** admin. **Title:** A change that has timed out can undo a later one.
 
@@ -9,8 +9,6 @@
 **Met:** in rare faults.
 
 **Test:** `a_harmless_change_that_a_proxy_has_held_is_refused`.
-
-**On Kafka:** `first-timed-out-retention-undoes-a-later-one` ends the same. So does `timed-out-retention-of-librdkafka-undoes-a-later-one`, which loses all 100 records there and none on Shoal.
 
 **Two histories:** A client sends its change after another's, and waits. Or it sent it before and gave up, but its socket still acknowledges. The broker gets the same packets in both, and must obey in the first.
 
@@ -60,4 +58,7 @@ Without the margin of a second, a client's own last change could pass for a late
 
 This was filed as a limit. An independent check of 0.3.0 showed that it can be fixed or narrowed, at the price of a wait, an error or a new format.
 
-**Why it is open again.** 0.5.0 called this a limit. An independent check of 0.5.0 found that no attempt shows it: where two histories look the same, a broker can still refuse, wait or keep the data. Watch every connection that has neither produced nor fetched. At a proxy, fence every change by its connection's opening. What a broker does today is held by `a_change_that_destroys_is_refused_over_any_connection_that_is_older_than_the_decision`.
+**What failed.** Commit 7e4a2c236 fenced every change by its connection's opening. With no fault, two admin clients that set a config in turn then failed 7 of 20 calls with librdkafka, and 10 of 20 with Sarama and franz-go.
+Even one client by itself failed 9 of 20 with Sarama, and 6 of 20 with franz-go. Java and KafkaJS ask again, and saw no error. We undid it.
+
+**A fix to try:** Fence so only for Java, once its older releases are known to ask again in every API.

@@ -1,6 +1,14 @@
 # kafkajs-cannot-read-a-whole-partition-without-a-controller
 
-**Status:** fixed. **Kind:** C.
+**Status:** partly fixed. **Kind:** C.
+
+**Feature:** consuming. **Title:** Without a controller, KafkaJS can wait for a partition whose replicas all answer.
+
+**What is left:** If its gateway is cut off while there is no controller, a consumer of KafkaJS waits for about half a minute, even for a partition whose replicas all answer.
+
+**Met:** in rare faults.
+
+**Test:** `kafkajs-cannot-read-a-whole-partition-without-a-controller`.
 
 **Found by:** an independent check of the fixes.
 
@@ -13,3 +21,5 @@
 **The tests.** The case of this name, which failed before.
 
 **The cost.** None that a user meets. As in 0.3.0, a consumer that joins meanwhile, and has no commit for the stopped partition, waits for that partition.
+
+**Gateways brought it back.** A consumer whose gateway was among the silent brokers was refused there, joined its group again, and then read nothing. Such a gateway now hangs up instead. In one run the first record, written 10 s after the cut, still waited 17 s, and the next three did not. That wait was not traced.

@@ -16,10 +16,10 @@ would miss a client that cuts its batches anew.
 What a broker can do is never to cause a new epoch. A gap is retriable at first, and that is now [timed for each gap](young-gap.md),
 which closes a way in which it still did.
 
-**The fix.** To drop the batch would be wrong, but it can be refused. A new epoch's first batch gets UNKNOWN_SERVER_ERROR if any of its records has the key, value and timestamp of one in the last epoch's remembered batches. That also covers a client that cuts its batches anew.
-It holds for ten epochs, since each refusal costs the client one. After that it is the application that insists.
+**The fix.** To drop the batch would be wrong, but it can be refused. A new epoch's first batch gets UNKNOWN_SERVER_ERROR if its first record has the key, value and timestamp of one in the last epoch's remembered batches. That also covers a client that cuts its batches anew.
+The first form [compared too much](new-epoch-stands-still-for-its-comparisons.md), and [held for only ten epochs](eleventh-epoch-stores-twice.md).
 
 **The tests.** Both cases failed before. `a_new_epoch_that_begins_with_a_record_of_the_last_is_refused_and_an_equal_one_of_another_time_is_stored` replaces the test that demanded the second copy.
 
-**The cost.** The application is told that records have failed which are stored, and so do new ones in the same batch. With the gapless guarantee that is fatal. An equal record of the same millisecond fails too. Each new epoch reads a producer's last batches.
-A batch that compaction has taken, or that is too large to compare, is not recognised.
+**The cost.** The application is told that records have failed which are stored, and so do new ones in the same batch. With the gapless guarantee that is fatal. An equal record of the same millisecond fails too.
+A batch that compaction has taken, or that is too large to compare, is not recognised. Nor is one in a topic with LogAppendTime, if its producer's clock is ahead of the brokers'.

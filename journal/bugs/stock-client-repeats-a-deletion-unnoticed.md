@@ -19,7 +19,7 @@
 **The cause.** A broker takes an answer for read if its connection closes just after it. It also forgets what it has noted when it restarts.
 A repeat of DeleteGroups, of DeleteRecords up to the end, or of a change of configs is obeyed too, as in Kafka.
 
-**The second fix.** The packets are not the same with Java. Its correlation ids count on across connections, so a repeat's connection begins above the first request, and a second run of a tool does not. Such a repeat is now refused. Librdkafka repeats no deletion.
+**The second fix.** The packets are not the same with Java. Its correlation ids count on across connections, so a repeat's connection begins above the first request, and [a second run of a tool](second-java-tool-is-refused-its-deletion.md) begins at zero. From cluster version 13 such a repeat is refused. Librdkafka repeats no deletion.
 The case of this name failed before, and `javas_repeat_of_a_deletion_is_told_from_a_second_run_of_a_tool_by_its_correlation_ids` has both histories.
 
 **Why the rest stays.** franz-go numbers each connection from zero. To refuse it would fail every second run of a test that makes and deletes its topic. To set the second topic's logs aside was not tried.

@@ -23,7 +23,7 @@ public class Reset {
 """
 
 
-@case(fails="deletions were refused", flaky=True)
+@case
 def second_java_tool_is_refused_its_deletion(cluster):
     """Nothing fails. Programs of Java delete a topic in turn, and each has ended before the topic is made again.
     Every other one looks at the topic first, but not in the control."""

@@ -21,7 +21,7 @@ consumer.subscribe({ topic: 't', fromBeginning: true })
 """
 
 
-@case(fails="the consumer has read nothing")
+@case
 def kafkajs_is_hung_up_on_for_good(cluster):
     """P59, P16. A service of KafkaJS starts while its usual gateway is paused. It reads twelve partitions, or one in the control."""
     cluster.segment(3), cluster.grow(3)

@@ -291,7 +291,7 @@ def cut_off_coordinator_keeps_kafka_go_out(cluster):
     return unless_kafka_go_joins(cluster, is_coordinator=True)
 
 
-@case
+@case(fails="were awaited for", flaky=True)
 def kafkajs_cannot_read_a_whole_partition_without_a_controller(cluster):
     """P29. Three brokers of seven still hear each other. They hold partition 0 and the groups, and lead partition 1,
     which needs the others. In the control they hold all of that too."""

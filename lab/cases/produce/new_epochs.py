@@ -11,7 +11,7 @@ from support.rig import FAULT, case, host
 from support.stock_clients import bootstrap
 
 
-@case(fails="records still wait")
+@case
 def new_epoch_stands_still_for_its_comparisons(cluster):
     """P60, P12. An idempotent librdkafka writes rounds of 900 KB to each of 48 partitions. One record for another topic is too large,
     but not in the control, so it takes a new epoch. Nothing else fails."""
@@ -35,7 +35,7 @@ def new_epoch_stands_still_for_its_comparisons(cluster):
     return (left := left_of_a_round()) and f"{left} of 43200 records still wait after 45 s"
 
 
-@case(fails="is stored 2 times")
+@case
 def eleventh_epoch_stores_twice(cluster):
     """P12. As `stored-again-in-a-new-epoch`, but a record for the stopped topic times out every second. In the control two do."""
     cluster.segment(3), cluster.grow(3)

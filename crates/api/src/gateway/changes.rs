@@ -5,6 +5,7 @@
 //! - A call to several topics awaits a connection between two look-ups of its gateway. So the answer that changes the gateway is held
 //!   back. No call begins while expired metadata is renewed, and those that have begun have their connections by then.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
@@ -95,7 +96,8 @@ impl Gateway {
         let positions = request.topics.iter().flat_map(|topic| {
             topic.partitions.iter().map(|it| (topic.topic.as_str(), it.partition, it.fetch_offset))
         });
-        let key = (client, crc32c(&encode(&Vec::from_iter(positions))));
+        // KafkaJS shuffles them for each fetch.
+        let key = (client, crc32c(&encode(&BTreeSet::from_iter(positions))));
         let is_back = self.changes.hung_up.get(&key).is_some_and(|&until| now < until);
         self.changes.hung_up.insert(key, if is_back { now } else { now + RETURNS_WITHIN + 2 * poll });
         if let Some(me) = replicas.own_registration().filter(|_| !is_back) {

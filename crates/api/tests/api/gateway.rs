@@ -472,11 +472,13 @@ fn the_answer_that_takes_a_client_from_a_gateway_that_serves_waits_for_its_calls
 
 #[test]
 fn a_consumer_is_hung_up_on_once_at_its_new_gateway_if_the_old_one_still_serves() {
-    let mut cluster = linked(Cluster::new(1).upgraded());
+    let mut cluster = linked(Cluster::new(2).upgraded());
     cluster.write(0, &small());
     let (seed, number) = client_of_broker_2(&mut cluster);
     let is_served = |cluster: &mut Cluster, client: Client| {
-        cluster.send(client, 11, &fetch(&[(0, 0)]));
+        // KafkaJS shuffles its partitions.
+        let first = (client.id.0 % 2) as i32;
+        cluster.send(client, 11, &fetch(&[(first, 0), (1 - first, 0)]));
         cluster.wait(400);
         let is_served = cluster.frame(client).is_some();
         assert_ne!(is_served, cluster.closed.contains(&client.id));

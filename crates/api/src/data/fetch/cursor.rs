@@ -420,6 +420,7 @@ impl Cursor {
         part.is_about_to_grow = is_settled && self.offset == high_watermark && high_watermark < end;
         let bounds = Bounds { start: settled_start.unwrap_or(-1), last_stable, high_watermark };
         part.bounds = match part.expecting {
+            Some(Expecting::End) if self.may_tell_start(cx, id, terms) => bounds.without_end(),
             Some(Expecting::End) => Bounds::UNKNOWN,
             _ if is_settled => bounds,
             _ => bounds.without_end(),
@@ -431,6 +432,11 @@ impl Cursor {
             part.expecting = Some(Expecting::Confirmation);
         }
         Ok(())
+    }
+
+    /// The controller's word does for that. A view is not asked, since it may put the end off in order to ask nothing.
+    fn may_tell_start(&mut self, cx: &mut Context<'_>, id: PartitionId, terms: &Terms) -> bool {
+        cx.source.logs().is_some() && self.pass(cx, id, terms, Claim::Presence) == Ok(None)
     }
 
     /// While the controller says that we lead, an error would only bring the consumer back here.

@@ -188,8 +188,9 @@ fn idempotence(probe: &mut Probe) {
         ("a new epoch", 1, 0),
         ("an old epoch", 0, 4),
     ] {
-        let records =
-            batch(&[1, 2], 10, Codec::None, Some(Sequence { producer, epoch, first, last: first + 1 }));
+        // A new epoch that repeats a record of the last is refused, which `docs/guarantees.md` says.
+        let sequence = Sequence { producer, epoch, first, last: first + 1 };
+        let records = batch(&[1, 2], 10 + epoch as usize, Codec::None, Some(sequence));
         probe.ask_as(what, BY_NAME, produce("once", 0, records));
     }
 }
