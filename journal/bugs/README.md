@@ -3,7 +3,7 @@
 Each has a file that tells how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. A bug's kind is (A) lost data, (B) a wrong answer,
 (C) a crash or hang, (D) a security hole, or (E) another broken promise. What is left of each is under [Known issues](../../docs/known-issues.md).
 
-## Fixed (951)
+## Fixed (953)
 
 - **Lost data:** [a-seed-outvotes-a-survivor](a-seed-outvotes-a-survivor.md), [abandoned-request](abandoned-request.md),
   [another-kafka-brokers-retention-empties-the-copy](another-kafka-brokers-retention-empties-the-copy.md),
@@ -214,18 +214,17 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [deposed-leader-answers-a-session-with-no-news](deposed-leader-answers-a-session-with-no-news.md),
   [deposed-leader-describes-no-transaction](deposed-leader-describes-no-transaction.md), [deposed-leader-knows-no-epoch](deposed-leader-knows-no-epoch.md),
   [deposed-leader-takes-a-commit-back](deposed-leader-takes-a-commit-back.md), [deposed-leader-tells-an-old-end](deposed-leader-tells-an-old-end.md),
-  [deposed-leader-tells-idle-fetches-of-no-change](deposed-leader-tells-idle-fetches-of-no-change.md),
   [deposed-leader-tells-too-small-a-share-lag](deposed-leader-tells-too-small-a-share-lag.md),
   [drain-overlooks-set-aside-records](drain-overlooks-set-aside-records.md), [drained-too-soon](drained-too-soon.md),
   [drill-silences-the-alert-of-a-dead-mirror](drill-silences-the-alert-of-a-dead-mirror.md),
   [drills-abort-hides-productions-commit](drills-abort-hides-productions-commit.md),
   [drills-objects-bring-deleted-records-back](drills-objects-bring-deleted-records-back.md),
-  [early-promotion-has-no-noted-end](early-promotion-has-no-noted-end.md), [empty-answer-before-the-end](empty-answer-before-the-end.md),
-  [empty-disk-is-listed-in-sync](empty-disk-is-listed-in-sync.md), [empty-last-batch](empty-last-batch.md), [epoch-ends-too-early](epoch-ends-too-early.md),
-  [evicted-retry-stored-twice](evicted-retry-stored-twice.md), [eviction-without-evicting](eviction-without-evicting.md),
-  [expired-records-return](expired-records-return.md), [export-during-a-drain-raises-replication-factors](export-during-a-drain-raises-replication-factors.md),
-  [false-loss-alarms](false-loss-alarms.md), [false-truncation](false-truncation.md),
-  [first-copy-of-a-compacted-topic-tears-a-transaction](first-copy-of-a-compacted-topic-tears-a-transaction.md),
+  [early-promotion-has-no-noted-end](early-promotion-has-no-noted-end.md), [eleventh-epoch-stores-twice](eleventh-epoch-stores-twice.md),
+  [empty-answer-before-the-end](empty-answer-before-the-end.md), [empty-disk-is-listed-in-sync](empty-disk-is-listed-in-sync.md),
+  [empty-last-batch](empty-last-batch.md), [epoch-ends-too-early](epoch-ends-too-early.md), [evicted-retry-stored-twice](evicted-retry-stored-twice.md),
+  [eviction-without-evicting](eviction-without-evicting.md), [expired-records-return](expired-records-return.md),
+  [export-during-a-drain-raises-replication-factors](export-during-a-drain-raises-replication-factors.md), [false-loss-alarms](false-loss-alarms.md),
+  [false-truncation](false-truncation.md), [first-copy-of-a-compacted-topic-tears-a-transaction](first-copy-of-a-compacted-topic-tears-a-transaction.md),
   [first-cut-comes-before-an-old-copy-is-compared](first-cut-comes-before-an-old-copy-is-compared.md),
   [first-transaction-stops-a-far-standby](first-transaction-stops-a-far-standby.md),
   [first-write-is-judged-by-an-unchecked-clock](first-write-is-judged-by-an-unchecked-clock.md), [floor-in-a-gap](floor-in-a-gap.md),
@@ -389,8 +388,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [kafka-3-on-zookeeper-cannot-be-mirrored](kafka-3-on-zookeeper-cannot-be-mirrored.md),
   [kafka-go-stops-at-emptied-batches](kafka-go-stops-at-emptied-batches.md),
   [kafkajs-cannot-commit-after-its-second-reconnection](kafkajs-cannot-commit-after-its-second-reconnection.md),
-  [kafkajs-cannot-read-a-whole-partition-without-a-controller](kafkajs-cannot-read-a-whole-partition-without-a-controller.md),
-  [kafkajs-is-shut-out-without-a-controller](kafkajs-is-shut-out-without-a-controller.md),
+  [kafkajs-is-hung-up-on-for-good](kafkajs-is-hung-up-on-for-good.md), [kafkajs-is-shut-out-without-a-controller](kafkajs-is-shut-out-without-a-controller.md),
   [kafkajs-stops-at-emptied-batches](kafkajs-stops-at-emptied-batches.md), [kafkajs-stops-reading-after-a-cut](kafkajs-stops-reading-after-a-cut.md),
   [kafkajs-with-repeated-records-stands-still](kafkajs-with-repeated-records-stands-still.md),
   [killed-follower-strands-kafkajs](killed-follower-strands-kafkajs.md), [large-poll-is-never-acknowledged](large-poll-is-never-acknowledged.md),
@@ -408,6 +406,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [moved-coordinator-strands-librdkafka](moved-coordinator-strands-librdkafka.md), [moving-leader-stays](moving-leader-stays.md),
   [name-stays-held-after-its-broker-is-back](name-stays-held-after-its-broker-is-back.md),
   [new-config-value-stops-the-controller](new-config-value-stops-the-controller.md),
+  [new-epoch-stands-still-for-its-comparisons](new-epoch-stands-still-for-its-comparisons.md),
   [new-leader-of-a-newly-tiered-topic-needs-the-store](new-leader-of-a-newly-tiered-topic-needs-the-store.md),
   [new-producer-waits-for-a-partition-with-nothing-open](new-producer-waits-for-a-partition-with-nothing-open.md),
   [new-topics-stall-a-group-with-patterns](new-topics-stall-a-group-with-patterns.md), [new-voter-is-not-answered](new-voter-is-not-answered.md),
@@ -604,8 +603,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [returning-leader-hangs-up-for-ever](returning-leader-hangs-up-for-ever.md), [revoked-fetch](revoked-fetch.md),
   [right-timestamps-are-refused](right-timestamps-are-refused.md), [rivals-both-make-way](rivals-both-make-way.md),
   [runbook-waits-for-ever](runbook-waits-for-ever.md), [searches-by-time-take-the-data-thread](searches-by-time-take-the-data-thread.md),
-  [seed-name-is-gone](seed-name-is-gone.md), [seek-cannot-make-a-share-group](seek-cannot-make-a-share-group.md),
-  [share-group-locks-compacted-offsets](share-group-locks-compacted-offsets.md),
+  [second-java-tool-is-refused-its-deletion](second-java-tool-is-refused-its-deletion.md), [seed-name-is-gone](seed-name-is-gone.md),
+  [seek-cannot-make-a-share-group](seek-cannot-make-a-share-group.md), [share-group-locks-compacted-offsets](share-group-locks-compacted-offsets.md),
   [share-member-without-rights-asks-in-a-loop](share-member-without-rights-asks-in-a-loop.md), [shedding-never-begins](shedding-never-begins.md),
   [short-lines-too-large](short-lines-too-large.md), [slow-and-lossy-leader](slow-and-lossy-leader.md),
   [slow-broker-fails-readiness](slow-broker-fails-readiness.md), [slow-network-drops-followers](slow-network-drops-followers.md),
@@ -628,16 +627,18 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [user-stops-restarts](user-stops-restarts.md), [voter-killed-amid-a-rewrite-is-a-suspect](voter-killed-amid-a-rewrite-is-a-suspect.md),
   [woken-broker-says-ready](woken-broker-says-ready.md), [wrong-advice](wrong-advice.md), [young-gap](young-gap.md).
 
-## Partly fixed (41)
+## Partly fixed (43)
 
 - **Lost data:** [send-straddles-a-gateway-that-returns](send-straddles-a-gateway-that-returns.md),
   [stock-client-repeats-a-deletion-unnoticed](stock-client-repeats-a-deletion-unnoticed.md).
 - **Wrong answers:** [abandoned-commit](abandoned-commit.md), [demoted-gateway-delivers-a-record-twice](demoted-gateway-delivers-a-record-twice.md),
+  [deposed-leader-tells-idle-fetches-of-no-change](deposed-leader-tells-idle-fetches-of-no-change.md),
   [keyless-kafkajs-stores-twice](keyless-kafkajs-stores-twice.md), [list-names-a-transaction-twice](list-names-a-transaction-twice.md),
   [namesakes-of-kafka-python-list-some-groups](namesakes-of-kafka-python-list-some-groups.md),
   [second-given-up-offsets-count](second-given-up-offsets-count.md), [two-histories-still-share-an-epoch](two-histories-still-share-an-epoch.md).
 - **Crashes and hangs:** [full-cluster-cannot-end-a-transaction](full-cluster-cannot-end-a-transaction.md),
   [full-cluster-stays-full](full-cluster-stays-full.md), [full-restart-hides-the-tail](full-restart-hides-the-tail.md),
+  [kafkajs-cannot-read-a-whole-partition-without-a-controller](kafkajs-cannot-read-a-whole-partition-without-a-controller.md),
   [leader-dies-just-after-a-blackout](leader-dies-just-after-a-blackout.md), [lost-record-strands-new-copies](lost-record-strands-new-copies.md),
   [new-leader-forgets-a-shortened-retention](new-leader-forgets-a-shortened-retention.md),
   [probe-ends-consumers-of-kafkajs](probe-ends-consumers-of-kafkajs.md), [producer-ids-run-out](producer-ids-run-out.md),
@@ -655,9 +656,10 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [slow-crowd-stalls-a-quick-producer](slow-crowd-stalls-a-quick-producer.md), [sometimes-in-time](sometimes-in-time.md),
   [starved-failover-is-late](starved-failover-is-late.md), [unlisted-client-waits](unlisted-client-waits.md).
 
-## Tried without success (7)
+## Tried without success (8)
 
-- **Lost data:** [position-without-an-epoch-skips-new-records](position-without-an-epoch-skips-new-records.md).
+- **Lost data:** [given-up-change-undoes-a-later-one](given-up-change-undoes-a-later-one.md),
+  [position-without-an-epoch-skips-new-records](position-without-an-epoch-skips-new-records.md).
 - **Wrong answers:** [garbled-upload-passes-for-a-rotten-object](garbled-upload-passes-for-a-rotten-object.md),
   [unmet-drill-passes-for-a-forgotten-past](unmet-drill-passes-for-a-forgotten-past.md).
 - **Crashes and hangs:** [consumer-stands-still-after-a-whole-restart](consumer-stands-still-after-a-whole-restart.md),
@@ -671,12 +673,12 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [refused-voter-cannot-stand-in](refused-voter-cannot-stand-in.md), [two-of-three-return-in-vain](two-of-three-return-in-vain.md),
   [wiped-plus-dead-stops](wiped-plus-dead-stops.md).
 
-## There was no time for these (31)
+## There was no time for these (30)
 
 - **Lost data:** [clone-with-its-memory-is-the-original](clone-with-its-memory-is-the-original.md),
-  [given-up-change-undoes-a-later-one](given-up-change-undoes-a-later-one.md), [reverted-machine-stays-trusted](reverted-machine-stays-trusted.md),
-  [rollback-unseen](rollback-unseen.md), [store-on-record-is-removed-all-the-same](store-on-record-is-removed-all-the-same.md),
-  [unseen-damage-is-a-second-disk](unseen-damage-is-a-second-disk.md), [voters-go-back-beside-one-dead-machine](voters-go-back-beside-one-dead-machine.md).
+  [reverted-machine-stays-trusted](reverted-machine-stays-trusted.md), [rollback-unseen](rollback-unseen.md),
+  [store-on-record-is-removed-all-the-same](store-on-record-is-removed-all-the-same.md), [unseen-damage-is-a-second-disk](unseen-damage-is-a-second-disk.md),
+  [voters-go-back-beside-one-dead-machine](voters-go-back-beside-one-dead-machine.md).
 - **Wrong answers:** [history-lost-before-version-12](history-lost-before-version-12.md).
 - **Crashes and hangs:** [broker-exits-for-lost-decisions](broker-exits-for-lost-decisions.md),
   [cut-off-leader-with-a-longer-log-is-elected-again](cut-off-leader-with-a-longer-log-is-elected-again.md),

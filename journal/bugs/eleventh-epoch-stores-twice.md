@@ -12,4 +12,5 @@
 
 **The tests.** The case, and `a_new_epoch_that_begins_with_a_record_of_the_last_is_refused_and_an_equal_one_of_another_time_is_stored`.
 
-**The cost.** An application that repeats a stored record with its timestamp is refused until that producer has stored another in the partition.
+**The cost.** In this history librdkafka then ends with a fatal `_INCONSISTENT`, since it cannot rebuild a batch for the stopped topic. That was so in every run, and the case bears it. The producer must be made anew, where it used to store the record twice in silence.
+An application that repeats a stored record with its timestamp is refused until that producer has stored another in the partition.

@@ -48,7 +48,8 @@ def times_stored(cluster, settings):
     producer.produce("stopped", b"late"), time.sleep(14)
     sh(f"nft 'table ip cases {{ chain in {{ type filter hook input priority 0; ip saddr {host(1)} drop; }}; }}'")
     producer.produce("t", b"once"), time.sleep(11), sh("nft flush ruleset")
-    with suppress(KafkaException):  # With the gapless guarantee a refusal is fatal.
+    # With the gapless guarantee a refusal is fatal.
+    with suppress(*[KafkaException] * ("enable.gapless.guarantee" in settings)):
         producer.flush(20)
     return cluster.read("t").count("once")
 

@@ -4,7 +4,7 @@ import os
 import time
 from collections import Counter
 
-from confluent_kafka import Producer
+from confluent_kafka import KafkaException, Producer
 from shoal_rig.shell import sh, until
 from support.placement import place_with_configs
 from support.rig import FAULT, case, host
@@ -52,6 +52,9 @@ def eleventh_epoch_stores_twice(cluster):
     sh(f"nft 'table ip cases {{ chain in {{ type filter hook input priority 0; ip saddr {host(1)} drop; }}; }}'")
     producer.produce("t", b"once", on_delivery=lambda error, _: told.append(error))
     time.sleep(28), sh("nft flush ruleset")
-    until(15, lambda: producer.poll(0.1) and told)
+    try:
+        until(15, lambda: producer.poll(0.1) and told)
+    except KafkaException as raised:  # After the refusal's epoch it cannot rebuild its batch for the stopped topic.
+        assert raised.args[0].name() == "_INCONSISTENT", raised
     times = cluster.read("t").count("once")
     return times != 1 and f"a record that was sent once is stored {times} times, and its producer was told {told}"

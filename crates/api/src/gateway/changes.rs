@@ -101,7 +101,8 @@ impl Gateway {
         let is_back = self.changes.hung_up.get(&key).is_some_and(|&until| now < until);
         self.changes.hung_up.insert(key, if is_back { now } else { now + RETURNS_WITHIN + 2 * poll });
         if let Some(me) = replicas.own_registration().filter(|_| !is_back) {
-            self.tell_all(TunnelMessage::Contested(client.1, me.id()), replicas);
+            // Here it would begin the six minutes anew.
+            self.tell_all_but(Some(me.id()), TunnelMessage::Contested(client.1, me.id()), replicas);
         }
         !is_back
     }

@@ -86,7 +86,12 @@ impl Gateway {
 
     /// Every live broker, and this one too.
     pub fn tell_all(&mut self, said: TunnelMessage, replicas: &ReplicaHandle) {
-        for broker in replicas.image().brokers().filter(|it| it.is_live()).map(|it| it.id()) {
+        self.tell_all_but(None, said, replicas);
+    }
+
+    fn tell_all_but(&mut self, spared: Option<BrokerId>, said: TunnelMessage, replicas: &ReplicaHandle) {
+        let live = replicas.image().brokers().filter(|it| it.is_live()).map(|it| it.id());
+        for broker in live.filter(|&it| Some(it) != spared) {
             let is_around = replicas.lacks_link_to(broker);
             self.post.push_back((FarEnd { broker, tunnel: 0, is_around }, said.clone()));
         }

@@ -504,3 +504,15 @@ fn a_leader_that_hears_nobody_tells_an_idle_session_of_no_end_and_no_start() {
     cluster.silent = false;
     assert_eq!(poll(&mut cluster), [(0, 0, 0); 3]);
 }
+
+#[test]
+#[should_panic(expected = "it tells a start that it cannot confirm")]
+fn nor_a_full_fetch_of_a_start() {
+    let mut cluster = Cluster::new(1);
+    let client = cluster.connect(0);
+    cluster.silent = true;
+    cluster.send(client, 12, &fetch(&[(0, 0)]));
+    cluster.wait(1100);
+    let told = cluster.receive::<FetchRequest>(client, 12).unwrap().responses.remove(0).partitions.remove(0);
+    assert!(told.log_start_offset == -1, "it tells a start that it cannot confirm");
+}

@@ -162,16 +162,16 @@ fn any_broker_refuses_it_once_if_the_controller_failed_about_then() {
 /// One client deletes the topic, which is then made anew. Gives whether the next one's deletion reaches the controller. Each
 /// connection has its first correlation id.
 fn deletes_again(software: &'static str, [first, second]: [i32; 2], closes_at_once: bool) -> bool {
-    deletes_after(software, [first, second], closes_at_once, |_| {})
+    deletes_after(Cluster::new(1).upgraded(), software, [first, second], closes_at_once, |_| {})
 }
 
 fn deletes_after(
+    mut cluster: Cluster,
     software: &'static str,
     [first, second]: [i32; 2],
     closes_at_once: bool,
     between: fn(&mut Cluster),
 ) -> bool {
-    let mut cluster = Cluster::new(1).upgraded();
     follow(&mut cluster, 0);
     let delete = |cluster: &mut Cluster, correlation| {
         let client = cluster.greet_with(0, software, ("", correlation));
@@ -195,7 +195,8 @@ fn javas_repeat_of_a_deletion_is_told_from_a_second_run_of_a_tool_by_its_correla
         assert!(!deletes_again("apache-kafka-java", [2, 4], closes_at_once));
         assert!(deletes_again("apache-kafka-java", [2, 2], closes_at_once));
     }
-    assert!(deletes_after("apache-kafka-java", [2, 6], true, |it| _ = it.greet_as(1, "apache-kafka-java")));
+    assert!(deletes_after(Cluster::new(1).upgraded(), "apache-kafka-java", [2, 6], true, |it| _ =
+        it.greet_as(1, "apache-kafka-java")));
 }
 
 #[test]
@@ -220,4 +221,11 @@ fn nor_is_that_of_a_second_franz_go() {
 fn a_harmless_change_that_a_proxy_has_held_is_refused() {
     let (mut cluster, client) = overtaken();
     assert!(!passes(&mut cluster, client, false), "it undoes the later change");
+}
+
+#[test]
+fn before_cluster_version_13_only_a_close_at_once_hides_javas_repeat() {
+    let passes = |software, ids, closes| deletes_after(Cluster::new(1), software, ids, closes, |_| {});
+    assert_eq!([true, false].map(|closes| passes("apache-kafka-java", [2, 4], closes)), [true, false]);
+    assert!(passes("apache-kafka-java", [2, 2], false) && passes("librdkafka", [1, 1], false));
 }

@@ -47,7 +47,7 @@ pub(super) struct Bounds {
 }
 
 impl Bounds {
-    const UNKNOWN: Self = Self { start: -1, last_stable: -1, high_watermark: -1 };
+    pub const UNKNOWN: Self = Self { start: -1, last_stable: -1, high_watermark: -1 };
 
     pub fn without_end(self) -> Self {
         Self { start: self.start, ..Self::UNKNOWN }
@@ -413,18 +413,14 @@ impl Cursor {
             return Err(ErrorCode::NotLeaderOrFollower);
         }
         // A new leader's high watermark may lag the last one's, and must not pass for the partition's end.
-        // Nor must a deposed leader's, or its start. An answer with records waits at the barrier for their sake.
-        if is_settled && self.offset >= offsets.end_for(isolation) && !self.may_tell_end(cx, id, terms)? {
-            part.expecting = Some(Expecting::End);
+        let mut misleading = !is_settled;
+        // Nor must a deposed leader's. An answer with records waits at the barrier for their sake.
+        if !misleading && self.offset >= offsets.end_for(isolation) && !self.may_tell_end(cx, id, terms)? {
+            (misleading, part.expecting) = (true, Some(Expecting::End));
         }
         part.is_about_to_grow = is_settled && self.offset == high_watermark && high_watermark < end;
         let bounds = Bounds { start: settled_start.unwrap_or(-1), last_stable, high_watermark };
-        part.bounds = match part.expecting {
-            Some(Expecting::End) if self.may_tell_start(cx, id, terms) => bounds.without_end(),
-            Some(Expecting::End) => Bounds::UNKNOWN,
-            _ if is_settled => bounds,
-            _ => bounds.without_end(),
-        };
+        part.bounds = if misleading { bounds.without_end() } else { bounds };
         // The offset may have come from a newer leader, and this error makes a consumer skip or repeat records.
         // In a mirrored topic it has come from the source, and its record is on the way.
         if self.offset > end && !cx.source.image().topic(id.topic).is_some_and(Topic::is_mirrored) {
@@ -432,11 +428,6 @@ impl Cursor {
             part.expecting = Some(Expecting::Confirmation);
         }
         Ok(())
-    }
-
-    /// The controller's word does for that. A view is not asked, since it may put the end off in order to ask nothing.
-    fn may_tell_start(&mut self, cx: &mut Context<'_>, id: PartitionId, terms: &Terms) -> bool {
-        cx.source.logs().is_some() && self.pass(cx, id, terms, Claim::Presence) == Ok(None)
     }
 
     /// While the controller says that we lead, an error would only bring the consumer back here.

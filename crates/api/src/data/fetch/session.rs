@@ -13,7 +13,7 @@ use slab::Slab;
 use uuid::Uuid;
 
 use super::budget::Budget;
-use super::cursor::{Cursor, Expecting, Part, Progress, Terms};
+use super::cursor::{Bounds, Cursor, Expecting, Part, Progress, Terms};
 use super::racks::Whereabouts;
 use super::sessions::{Answer, Context, Outcome, Watch};
 use super::source::{Arrival, LONGEST_PUT_OFF, Source};
@@ -583,7 +583,9 @@ impl Session {
             if only_throttles || is_put_off && poll.incremental && !spoke && !is_in_doubt {
                 return false;
             }
-            if is_put_off {
+            if is_in_doubt {
+                part.bounds = Bounds::UNKNOWN;
+            } else if is_put_off {
                 part.bounds = part.bounds.without_end();
             }
             if poll.wants_only_records && !part.has_records() {

@@ -361,6 +361,17 @@ fn kafkajs_commits_with_a_new_connections_first_request_however_often_it_reconne
     let seed = cluster.connect(1);
     cluster.call(seed, 2, &ApiVersionsRequest::default());
     cluster.call(seed, 6, &MetadataRequest::default());
+    commits_across_reconnections(cluster);
+}
+
+#[test]
+fn so_it_does_without_any_greeting_before_cluster_version_13() {
+    let mut cluster = Cluster::new(3);
+    cluster.commit([Record::VersionRaised(shoal_base::Version::V12)]);
+    commits_across_reconnections(&mut with_coordinators(cluster));
+}
+
+fn commits_across_reconnections(cluster: &mut Cluster) {
     let (mut producer, mut own) = (Producer::new(cluster, Explicit), cluster.connect(0));
     for (reconnects, readable) in [(false, (1, false)), (true, (2, false)), (true, (3, false))] {
         cluster.call(own, 1, &producer.adding(vec![0]));
