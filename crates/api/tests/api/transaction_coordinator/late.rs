@@ -361,6 +361,17 @@ fn kafkajs_commits_with_a_new_connections_first_request_however_often_it_reconne
     let seed = cluster.connect(1);
     cluster.call(seed, 2, &ApiVersionsRequest::default());
     cluster.call(seed, 6, &MetadataRequest::default());
+    commits_across_reconnections(cluster);
+}
+
+#[test]
+fn so_it_does_without_any_greeting_before_cluster_version_13() {
+    let mut cluster = Cluster::new(3);
+    cluster.commit([Record::VersionRaised(shoal_base::Version::V12)]);
+    commits_across_reconnections(&mut with_coordinators(cluster));
+}
+
+fn commits_across_reconnections(cluster: &mut Cluster) {
     let (mut producer, mut own) = (Producer::new(cluster, Explicit), cluster.connect(0));
     for (reconnects, readable) in [(false, (1, false)), (true, (2, false)), (true, (3, false))] {
         cluster.call(own, 1, &producer.adding(vec![0]));
@@ -448,4 +459,33 @@ fn an_end_that_lay_at_a_proxy_while_its_coordinator_moved_away_and_back_ends_no_
 #[test]
 fn one_counts_whose_client_may_be_kafkajs() {
     assert!(end_counts_after_a_move_away_and_back("", true, false));
+}
+
+/// KafkaJS and Sarama 1.45 need not ask for the versions. Each step here is the first request of a new connection.
+#[test]
+fn a_client_without_a_handshake_commits_with_at_most_one_repeat_of_each_step() {
+    let cluster = &mut cluster();
+    let mut producer = Producer::new(cluster, Explicit);
+    for (round, commits) in [true, false, true, true].into_iter().enumerate() {
+        let step = |ask: &dyn Fn(&mut Cluster, Client) -> Outcome, cluster: &mut Cluster| {
+            let over = cluster.connect(0);
+            if let Err(error) = ask(cluster, over) {
+                assert_eq!((error, ask(cluster, over)), (CoordinatorLoadInProgress, Ok(())));
+            }
+            cluster.hang_up(over);
+        };
+        step(&|cluster, over| added(&cluster.call(over, 3, &producer.adding(vec![0]))), cluster);
+        producer.write_without_adding(cluster, 0).unwrap();
+        step(&|cluster, over| outcome(cluster.call(over, 3, &producer.adding_offsets()).error_code), cluster);
+        let offsets = producer.committing(round as i64);
+        step(
+            &|cluster, over| outcome(cluster.call(over, 3, &offsets).topics[0].partitions[0].error_code),
+            cluster,
+        );
+        let end = EndTxnRequest::default().with_transactional_id(id()).with_committed(commits);
+        let end = end.with_producer_id(producer.me.id.into()).with_producer_epoch(producer.me.epoch);
+        step(&|cluster, over| outcome(cluster.call(over, 3, &end).error_code), cluster);
+        cluster.wait(100);
+    }
+    assert_eq!((cluster.readable(0), cluster.stable_offset()), ((3, false), Ok(3)));
 }
