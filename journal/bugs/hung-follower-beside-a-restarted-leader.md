@@ -1,19 +1,18 @@
 # hung-follower-beside-a-restarted-leader
 
-**Status:** open, no time. **Kind:** C.
-
-**Feature:** failover. **Title:** A follower whose reads hang can block its restarted leader.
-
-**What is left:** If the leader of two replicas restarts amid a write while its follower's reads hang, the partition may take no writes until that disk reads again.
-
-**Met:** in rare faults.
-
-**Test:** `writes_resume_after_a_leader_reboots_beside_a_follower_whose_reads_hang`.
+**Status:** fixed. **Kind:** C.
 
 **Found by:** the trials for [hung-reads-stall-a-comparison](hung-reads-stall-a-comparison.md), in which it stalled at 6 of 12 moments.
 
-It stalled just when the old leader's disk was the slow one. So probably that lacks a batch which only the hung disk can send. It was not traced.
+**How it showed.** The leader of two replicas restarted amid a write while its follower's reads hung. The partition took no writes until that disk read again.
 
-The new leader cannot cut that batch, since it may have been read, and the other disk be old.
+**The cause.** The follower led next, and had a batch that the other had not synced. It had left memory, so only the hung disk could send it. The new leader cannot cut that batch, since it may have been read, and the other disk be old.
 
-**A fix to try:** Keep uncommitted batches in memory, within a bound.
+**The fix.** A batch that is not committed stays in memory (`storage/src/store/flushing.rs`). Such batches may take 64 MiB, as much as a leader leaves unanswered, in equal parts for the deciders.
+Beyond that, or if the broker with the hung disk has restarted too, no readable copy has the batch, and the wait is the price of keeping it.
+
+**What failed.** A quarter of the cache was too little for the test, and would be for a busy leader.
+
+**The cost.** That memory, while commits stand still.
+
+**The test.** `writes_resume_after_a_leader_reboots_beside_a_follower_whose_reads_hang`, which was expected to fail.

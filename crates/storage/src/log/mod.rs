@@ -522,6 +522,7 @@ impl Log {
         state.arrivals.note(state.end, arrived);
         self.announced.forget_arrivals_until(state.end);
         self.tail.push(batch);
+        self.tail.known_commit.note_append(batch.header().end_offset(), self.state.committed);
     }
 
     fn truncate(&mut self, to: Offset) -> Vec<Segment> {

@@ -31,13 +31,36 @@ pub(crate) struct Tail {
     end_position: u64,
     /// Every batch of the log that ends after this is here.
     from: Offset,
-    /// Of the batches just before `from`, without a gap, if they were not committed when they were evicted.
+    /// Of the batches just before `from`, without a gap, if some replica may not have known them for committed when they were evicted.
     evicted: Vec<Fingerprint>,
+    pub known_commit: KnownCommit,
     /// This many at the front have been given a place in a segment.
     flushed: usize,
     unflushed_bytes: u64,
     /// Where the last batch without records ends.
     empty_until: Offset,
+}
+
+/// A high watermark that every in-sync replica has probably synced, and from which one that restarts will be compared.
+/// A replica syncs in order. So once a batch is committed, all have the high watermark from before that batch.
+#[derive(Default)]
+pub(crate) struct KnownCommit {
+    known: Offset,
+    /// It is known once the batch that ends at `witness` is committed.
+    next: Offset,
+    witness: Offset,
+}
+
+impl KnownCommit {
+    pub fn note_append(&mut self, end: Offset, committed: Offset) {
+        if self.witness <= committed || end <= self.witness {
+            *self = Self { known: self.given(committed), next: committed, witness: end };
+        }
+    }
+
+    pub fn given(&self, committed: Offset) -> Offset {
+        committed.min(if self.witness <= committed { self.next } else { self.known })
+    }
 }
 
 #[derive(Clone, Copy)]

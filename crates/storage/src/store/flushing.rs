@@ -1,5 +1,6 @@
 //! A batch's way out of memory: it waits in its log's tail, is flushed to a segment with many others,
-//! lingers for readers who are just behind, and is evicted.
+//! lingers for readers who are just behind, and is evicted. One that is not committed stays longer: the replica that lacks
+//! it may be needed for any further write, and must get it even if this disk's reads hang.
 
 use std::cmp::Reverse;
 use std::collections::VecDeque;
@@ -44,6 +45,9 @@ pub(super) struct Tails {
     /// Arrived, each with its expiry, oldest first.
     cached: VecDeque<(Moment, Flushed)>,
     pub cached_weight: u64,
+    /// They were not committed when their time came. All stores together keep as much as may wait for the disk.
+    uncommitted: VecDeque<Flushed>,
+    uncommitted_weight: u64,
 }
 
 impl Tails {
@@ -77,11 +81,11 @@ impl Tails {
     }
 
     pub fn take_over_from(&mut self, first: &mut Self, is_ours: &dyn Fn(PartitionId) -> bool) {
-        let Self { flushing, cached, .. } = mem::take(first);
+        let Self { flushing, cached, uncommitted, .. } = mem::take(first);
         for flushed in flushing {
             if is_ours(flushed.id) { self.note_flush(flushed) } else { first.note_flush(flushed) }
         }
-        for (expiry, flushed) in cached {
+        for (expiry, flushed) in uncommitted.into_iter().map(|it| (Moment::START, it)).chain(cached) {
             let owner = if is_ours(flushed.id) { &mut *self } else { &mut *first };
             owner.cached_weight += flushed.weight;
             owner.cached.push_back((expiry, flushed));
@@ -194,17 +198,32 @@ impl Store {
 
     pub(super) fn evict(&mut self, now: Moment) {
         let most = self.share_of(self.limits.cached, self.seat.others.cached);
-        let Tails { cached, cached_weight, unwritten_from, .. } = &mut self.tails;
+        // One in each poll. They are bounded, so an idle store needs no timer for them.
+        if let Some(kept) = self.tails.uncommitted.pop_front() {
+            self.tails.uncommitted_weight -= kept.weight;
+            self.evict_or_keep(kept);
+        }
         let mut allowance = 0..LOGS_A_POLL.get();
-        while let Some((_, old)) = cached
-            .pop_front_if(|(expiry, _)| *expiry <= now && allowance.next().is_some() || *cached_weight > most)
-        {
-            *cached_weight -= old.weight;
-            // After a truncation, the same offsets may be on their way to a segment again.
-            if let Some(log) = self.logs.get_mut(&old.id) {
-                let until = unwritten_from.get(&old.id).map_or(old.end, |&from| old.end.min(from));
-                log.tail.evict(until, log.committed());
-            }
+        while let Some((_, old)) = self.tails.cached.pop_front_if(|(expiry, _)| {
+            *expiry <= now && allowance.next().is_some() || self.tails.cached_weight > most
+        }) {
+            self.tails.cached_weight -= old.weight;
+            self.evict_or_keep(old);
+        }
+    }
+
+    fn evict_or_keep(&mut self, old: Flushed) {
+        let (tails, log) = (&mut self.tails, self.logs.get_mut(&old.id));
+        let is_awaited = |log: &Log| log.committed().max(log.tail.from()) < old.end.min(log.end());
+        let fits = tails.uncommitted_weight + old.weight <= self.limits.backlog / self.limits.stores as u64;
+        if fits && log.as_ref().is_some_and(|it| is_awaited(it)) {
+            tails.uncommitted_weight += old.weight;
+            return tails.uncommitted.extend((old.weight > 0).then_some(old));
+        }
+        // After a truncation, the same offsets may be on their way to a segment again.
+        if let Some(log) = log {
+            let until = tails.unwritten_from.get(&old.id).map_or(old.end, |&from| old.end.min(from));
+            log.tail.evict(until, log.tail.known_commit.given(log.committed()));
         }
     }
 }

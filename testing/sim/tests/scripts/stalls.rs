@@ -723,7 +723,6 @@ fn writes_resume_after_a_leader_of_two_copies_reboots_amid_one() {
 }
 
 #[test]
-#[should_panic(expected = "writes flow")]
 fn writes_resume_after_a_leader_reboots_beside_a_follower_whose_reads_hang() {
     reboot_the_leader_amid_a_write(HANG);
 }
