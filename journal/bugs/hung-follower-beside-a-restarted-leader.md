@@ -6,13 +6,15 @@
 
 **How it showed.** The leader of two replicas restarted amid a write while its follower's reads hung. The partition took no writes until that disk read again.
 
-**The cause.** The follower led next, and had a batch that the other had not synced. It had left memory, so only the hung disk could send it. The new leader cannot cut that batch, since it may have been read, and the other disk be old.
+| Cause | Fix |
+|---|---|
+| The follower had a batch that the leader had not synced, and that had left memory. It cannot be cut, since it may have been read, and the other disk be old. | A batch that is not committed stays in memory, up to 64 MiB in equal parts for the deciders (`storage/src/store/flushing.rs`). |
+| The leader had synced the batch, but not that it was committed. Logs are compared from the lower high watermark, and the follower kept fingerprints only from its own. | It keeps them from the high watermark that it had when it appended a batch that is now committed (`KnownCommit` in `storage/src/log/tail.rs`). |
 
-**The fix.** A batch that is not committed stays in memory (`storage/src/store/flushing.rs`). Such batches may take 64 MiB, as much as a leader leaves unanswered, in equal parts for the deciders.
-Beyond that, or if the broker with the hung disk has restarted too, no readable copy has the batch, and the wait is the price of keeping it.
+Neither changes what is compared or who is elected. Beyond that memory, or if the broker with the hung disk has restarted too, only that disk has what is needed. The wait is then the price of never losing a record.
 
-**What failed.** A quarter of the cache was too little for the test, and would be for a busy leader.
+**What failed.** We had guessed only the first cause. With its fix alone, three sets of dice of four stalled at the first moment, and a trace of the reads showed the second. A quarter of the cache was too little room for the batches.
 
-**The cost.** That memory, while commits stand still.
+**The test.** `writes_resume_after_a_leader_reboots_beside_a_follower_whose_reads_hang`, which was expected to fail. It holds at all 12 moments with each of six sets of dice.
 
-**The test.** `writes_resume_after_a_leader_reboots_beside_a_follower_whose_reads_hang`, which was expected to fail.
+**The cost.** That memory while commits stand still. An idle log keeps the fingerprints of its last writes that were in flight together.
