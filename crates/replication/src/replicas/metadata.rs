@@ -133,6 +133,7 @@ impl Replicas {
             }
         }
         cx.disk.store.limit_compaction(id, image.compactable_before(topic, id.index));
+        cx.disk.store.keep_uncommitted(id, partition.in_sync().count() == 2);
         if cx.log(id).label().is_none() {
             cx.disk.store.label(id, Label { uuid: topic.uuid, name: topic.name.clone() });
         }

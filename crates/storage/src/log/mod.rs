@@ -80,6 +80,7 @@ pub struct Log {
     /// The leader would like the log compacted up to here.
     pub(crate) asked_clean: Offset,
     pub(crate) compactable_before: Option<Offset>,
+    pub(crate) keeps_uncommitted: bool,
     /// What it holds before here was copied from a log that was compacted that far, which only readers rely on.
     copied_clean: Offset,
     /// Where the open transactions begin for which a leader's retention does not wait.

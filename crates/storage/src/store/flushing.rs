@@ -1,6 +1,6 @@
 //! A batch's way out of memory: it waits in its log's tail, is flushed to a segment with many others,
-//! lingers for readers who are just behind, and is evicted. One that is not committed stays longer: the replica that lacks
-//! it may be needed for any further write, and must get it even if this disk's reads hang.
+//! lingers for readers who are just behind, and is evicted. In a log that [keeps them](Store::keep_uncommitted),
+//! one that is not committed stays longer.
 
 use std::cmp::Reverse;
 use std::collections::VecDeque;
@@ -196,6 +196,11 @@ impl Store {
         unwritten.is_none_or(|from| from >= before)
     }
 
+    /// For a log whose fellow replica cannot be spared. If that restarts, it must get those batches even if this disk's reads hang.
+    pub fn keep_uncommitted(&mut self, id: PartitionId, keeps: bool) {
+        self.logs.get_mut(&id).into_iter().for_each(|log| log.keeps_uncommitted = keeps);
+    }
+
     pub(super) fn evict(&mut self, now: Moment) {
         let most = self.share_of(self.limits.cached, self.seat.others.cached);
         // One in each poll. They are bounded, so an idle store needs no timer for them.
@@ -214,7 +219,9 @@ impl Store {
 
     fn evict_or_keep(&mut self, old: Flushed) {
         let (tails, log) = (&mut self.tails, self.logs.get_mut(&old.id));
-        let is_awaited = |log: &Log| log.committed().max(log.tail.from()) < old.end.min(log.end());
+        let is_awaited = |log: &Log| {
+            log.keeps_uncommitted && log.committed().max(log.tail.from()) < old.end.min(log.end())
+        };
         let fits = tails.uncommitted_weight + old.weight <= self.limits.backlog / self.limits.stores as u64;
         if fits && log.as_ref().is_some_and(|it| is_awaited(it)) {
             tails.uncommitted_weight += old.weight;
