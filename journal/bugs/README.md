@@ -3,7 +3,7 @@
 Each has a file that tells how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. A bug's kind is (A) lost data, (B) a wrong answer,
 (C) a crash or hang, (D) a security hole, or (E) another broken promise. What is left of each is under [Known issues](../../docs/known-issues.md).
 
-## Fixed (949)
+## Fixed (952)
 
 - **Lost data:** [a-seed-outvotes-a-survivor](a-seed-outvotes-a-survivor.md), [abandoned-request](abandoned-request.md),
   [another-kafka-brokers-retention-empties-the-copy](another-kafka-brokers-retention-empties-the-copy.md),
@@ -28,6 +28,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [clone-from-before-the-upgrade-deletes-production-objects](clone-from-before-the-upgrade-deletes-production-objects.md),
   [clone-of-the-last-release-deletes-production-objects](clone-of-the-last-release-deletes-production-objects.md),
   [clone-on-the-same-machines-deletes-production-objects](clone-on-the-same-machines-deletes-production-objects.md),
+  [clone-with-one-rebooted-voter-deletes-production-objects](clone-with-one-rebooted-voter-deletes-production-objects.md),
   [closed-file-hides-a-failed-write](closed-file-hides-a-failed-write.md),
   [closed-socket-repeats-its-acknowledgement](closed-socket-repeats-its-acknowledgement.md),
   [closed-source-confirms-a-write-under-way](closed-source-confirms-a-write-under-way.md), [comma-shortens-retention](comma-shortens-retention.md),
@@ -309,7 +310,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [restart-forgets-damage](restart-forgets-damage.md), [restore-claims-an-earlier-backups-commits](restore-claims-an-earlier-backups-commits.md),
   [restore-claims-records-that-it-has-not-restored](restore-claims-records-that-it-has-not-restored.md),
   [restore-in-place-commits-an-aborted-transaction](restore-in-place-commits-an-aborted-transaction.md),
-  [restore-strands-consumers](restore-strands-consumers.md), [retry-with-another-header-is-stored-twice](retry-with-another-header-is-stored-twice.md),
+  [restore-strands-consumers](restore-strands-consumers.md), [retries-after-a-long-cut-are-stored-twice](retries-after-a-long-cut-are-stored-twice.md),
+  [retry-with-another-header-is-stored-twice](retry-with-another-header-is-stored-twice.md),
   [returning-leader-takes-an-aborted-write](returning-leader-takes-an-aborted-write.md), [right-password-called-wrong](right-password-called-wrong.md),
   [safe-commit-has-the-newest-ones-metadata](safe-commit-has-the-newest-ones-metadata.md),
   [sarama-lists-topics-without-their-configs](sarama-lists-topics-without-their-configs.md),
@@ -428,6 +430,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [proxy-never-asks-the-last-broker](proxy-never-asks-the-last-broker.md), [raise-keeps-a-users-transaction-topic](raise-keeps-a-users-transaction-topic.md),
   [rebuild-fills-all](rebuild-fills-all.md), [recompression-takes-gigabytes](recompression-takes-gigabytes.md),
   [refused-metadata-ends-a-transactional-kafkajs](refused-metadata-ends-a-transactional-kafkajs.md),
+  [renamed-librdkafka-hangs-after-a-blackout](renamed-librdkafka-hangs-after-a-blackout.md),
   [reopened-transaction-stops-every-reader](reopened-transaction-stops-every-reader.md), [reset-handshake](reset-handshake.md),
   [restart-fails-the-transaction-after-an-abort](restart-fails-the-transaction-after-an-abort.md),
   [restarted-broker-is-never-linked](restarted-broker-is-never-linked.md), [resting-follower-keeps-writes-waiting](resting-follower-keeps-writes-waiting.md),
@@ -653,9 +656,11 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [slow-crowd-stalls-a-quick-producer](slow-crowd-stalls-a-quick-producer.md), [sometimes-in-time](sometimes-in-time.md),
   [starved-failover-is-late](starved-failover-is-late.md), [unlisted-client-waits](unlisted-client-waits.md).
 
-## Tried without success (5)
+## Tried without success (7)
 
-- **Wrong answers:** [garbled-upload-passes-for-a-rotten-object](garbled-upload-passes-for-a-rotten-object.md).
+- **Lost data:** [position-without-an-epoch-skips-new-records](position-without-an-epoch-skips-new-records.md).
+- **Wrong answers:** [garbled-upload-passes-for-a-rotten-object](garbled-upload-passes-for-a-rotten-object.md),
+  [unmet-drill-passes-for-a-forgotten-past](unmet-drill-passes-for-a-forgotten-past.md).
 - **Crashes and hangs:** [consumer-stands-still-after-a-whole-restart](consumer-stands-still-after-a-whole-restart.md),
   [only-the-last-broker-is-listed](only-the-last-broker-is-listed.md).
 - **Other broken promises:** [coarsened-ids-refuse-newcomers](coarsened-ids-refuse-newcomers.md),
@@ -667,20 +672,18 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [refused-voter-cannot-stand-in](refused-voter-cannot-stand-in.md), [two-of-three-return-in-vain](two-of-three-return-in-vain.md),
   [wiped-plus-dead-stops](wiped-plus-dead-stops.md).
 
-## There was no time for these (31)
+## There was no time for these (30)
 
 - **Lost data:** [clone-with-its-memory-is-the-original](clone-with-its-memory-is-the-original.md),
-  [given-up-change-undoes-a-later-one](given-up-change-undoes-a-later-one.md),
-  [position-without-an-epoch-skips-new-records](position-without-an-epoch-skips-new-records.md),
-  [reverted-machine-stays-trusted](reverted-machine-stays-trusted.md), [rollback-unseen](rollback-unseen.md),
-  [store-on-record-is-removed-all-the-same](store-on-record-is-removed-all-the-same.md), [unseen-damage-is-a-second-disk](unseen-damage-is-a-second-disk.md),
-  [voters-go-back-beside-one-dead-machine](voters-go-back-beside-one-dead-machine.md).
-- **Wrong answers:** [history-lost-before-version-12](history-lost-before-version-12.md),
-  [unmet-drill-passes-for-a-forgotten-past](unmet-drill-passes-for-a-forgotten-past.md).
+  [given-up-change-undoes-a-later-one](given-up-change-undoes-a-later-one.md), [reverted-machine-stays-trusted](reverted-machine-stays-trusted.md),
+  [rollback-unseen](rollback-unseen.md), [store-on-record-is-removed-all-the-same](store-on-record-is-removed-all-the-same.md),
+  [unseen-damage-is-a-second-disk](unseen-damage-is-a-second-disk.md), [voters-go-back-beside-one-dead-machine](voters-go-back-beside-one-dead-machine.md).
+- **Wrong answers:** [history-lost-before-version-12](history-lost-before-version-12.md).
 - **Crashes and hangs:** [broker-exits-for-lost-decisions](broker-exits-for-lost-decisions.md),
   [cut-off-leader-with-a-longer-log-is-elected-again](cut-off-leader-with-a-longer-log-is-elected-again.md),
   [dead-bystander-ends-a-transactional-kafkajs](dead-bystander-ends-a-transactional-kafkajs.md), [leader-must-compact-first](leader-must-compact-first.md),
   [no-controller-unexplained](no-controller-unexplained.md), [stuck-thread-cannot-refuse](stuck-thread-cannot-refuse.md),
+  [topic-that-grows-while-a-static-leader-restarts-is-not-read](topic-that-grows-while-a-static-leader-restarts-is-not-read.md),
   [transactional-producer-hangs-behind-proxies](transactional-producer-hangs-behind-proxies.md).
 - **Other broken promises:** [broken-hook-stops-brokers](broken-hook-stops-brokers.md),
   [clocks-that-were-always-behind-refuse-right-timestamps](clocks-that-were-always-behind-refuse-right-timestamps.md),
@@ -692,14 +695,13 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [restless-producer-of-kafka-stops-cuts](restless-producer-of-kafka-stops-cuts.md),
   [slow-journal-costs-a-follower-its-place](slow-journal-costs-a-follower-its-place.md), [stock-clients-wait-a-minute](stock-clients-wait-a-minute.md).
 
-## No test shows these yet (19)
+## No test shows these yet (18)
 
 - **Wrong answers:** [replicas-of-0-4-0-stay-wrong](replicas-of-0-4-0-stay-wrong.md).
 - **Crashes and hangs:** [groups-stand-amid-dense-faults](groups-stand-amid-dense-faults.md),
   [groups-wait-long-under-repeated-faults](groups-wait-long-under-repeated-faults.md),
   [late-messages-put-off-elections-after-an-adoption](late-messages-put-off-elections-after-an-adoption.md),
   [returned-rack-stays-behind-at-full-size](returned-rack-stays-behind-at-full-size.md), [starved-writes-expire](starved-writes-expire.md),
-  [transaction-after-an-abort-can-fail](transaction-after-an-abort-can-fail.md),
   [transactions-of-librdkafka-fail-untraced](transactions-of-librdkafka-fail-untraced.md).
 - **Security holes:** [flood-sidelines-a-broker](flood-sidelines-a-broker.md).
 - **Other broken promises:** [calm-cluster-is-not-calm](calm-cluster-is-not-calm.md), [controller-begins-many-timelines](controller-begins-many-timelines.md),
@@ -709,11 +711,12 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [rare-seeds-stall](rare-seeds-stall.md), [three-cases-failed-once-on-a-busy-machine](three-cases-failed-once-on-a-busy-machine.md),
   [uncommitted-batch-stays-in-a-shared-file](uncommitted-batch-stays-in-a-shared-file.md).
 
-## Faults of client libraries (5)
+## Faults of client libraries (6)
 
 - **Wrong answers:** [concurrent-kafkajs-stores-twice](concurrent-kafkajs-stores-twice.md),
   [kafka-go-reads-markers-as-records](kafka-go-reads-markers-as-records.md), [librdkafka-rereads](librdkafka-rereads.md).
-- **Crashes and hangs:** [abort-of-librdkafka-hangs-after-a-reset](abort-of-librdkafka-hangs-after-a-reset.md), [librdkafka-deadlock](librdkafka-deadlock.md).
+- **Crashes and hangs:** [abort-of-librdkafka-hangs-after-a-reset](abort-of-librdkafka-hangs-after-a-reset.md), [librdkafka-deadlock](librdkafka-deadlock.md),
+  [transaction-after-an-abort-can-fail](transaction-after-an-abort-can-fail.md).
 
 ## Limits that no broker can lift (6)
 
