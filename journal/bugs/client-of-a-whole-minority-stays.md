@@ -22,6 +22,6 @@ Each figure is of one run.
 
 **What was not built.** A throttle time in the answer makes Java ask another broker. But it would hold up the writes to the whole partition, and the other broker may be on the same side.
 
-**The tests.** `a_client_that_keeps_asking_brokers_that_are_cut_off_together_is_sent_beyond_the_cut`, and the cases `client-of-a-whole-minority-stays` and `two-cut-off-brokers-keep-librdkafka`. Those had one client each, and failed only by chance. They now have 12 and 24, of which all must go on.
+**The tests.** `a_client_that_keeps_asking_brokers_that_are_cut_off_together_is_sent_beyond_the_cut`, and the cases `client-of-a-whole-minority-stays` and `two-cut-off-brokers-keep-librdkafka`. Those had one client each, and failed only by chance. They now have 16 and 24, of which all must go on.
 
 **The cost.** The named leader is a guess. If that machine is silent, a client may wait out its own time-out for it after the partition is served again, as for any leader that dies. KafkaJS is told no guess.

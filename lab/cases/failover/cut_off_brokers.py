@@ -44,8 +44,8 @@ def two_cut_off_brokers_keep_their_producers(cluster):
 
 @case
 def client_of_a_whole_minority_stays(cluster):
-    """The same cut, and twelve producers also write all the time to a partition that only 1 and 4 hold. In the control,
-    5 holds it too."""
+    """The same cut, and 16 producers also write to a partition that only 1 and 4 hold: twelve all the time, and four
+    thrice a second. In the control, 5 holds it too."""
     cluster.segment(5), cluster.grow(5), place(cluster, "t", [1, 2, 3])
     place(cluster, "other", [1, 4] if FAULT else [1, 4, 5])
     said = java_at_the_end(cluster, "write both")
@@ -53,11 +53,12 @@ def client_of_a_whole_minority_stays(cluster):
     def writers(since):
         return len({word for word in said()[since:] if word.startswith("by")})
 
-    assert until(60, lambda: writers(0) == 12), "the clients did not start"
+    assert until(60, lambda: writers(0) == 16), "the clients did not start"
     cut_leader_off(cluster, [1, 4])
     before = len(said())
-    until(WAIT, lambda: writers(before) == 12)
-    return writers(before) < 12 and f"{12 - writers(before)} of 12 wrote nothing for {WAIT} s after the failover"
+    assert put(cluster, "t", batch(b"k", b"v")), "the new leader takes no writes"
+    until(WAIT, lambda: writers(before) == 16)
+    return writers(before) < 16 and f"{16 - writers(before)} of 16 wrote nothing for {WAIT} s after the failover"
 
 
 @case

@@ -112,10 +112,10 @@ import java.util.*; import org.apache.kafka.clients.consumer.*; import org.apach
 import org.apache.kafka.common.*; import org.apache.kafka.common.serialization.*;
 public class Plain { public static void main(String[] a) throws Exception {
   Map<String, Object> config = Map.of("bootstrap.servers", a[1], "auto.offset.reset", "earliest");
-  if (a[0].equals("write both")) for (int n = 0; n < 12; n++) { var name = "by" + n + "-"; new Thread(() -> { try {
+  if (a[0].equals("write both")) for (int n = 0; n < 16; n++) { var name = "by" + n + "-"; int burst = n < 12 ? 30 : 1; new Thread(() -> { try {
     for (var p = new KafkaProducer<>(config, new StringSerializer(), new StringSerializer());;) {
       p.send(new ProducerRecord<>("t", "v"), (m, e) -> System.out.println(e == null ? "ok " + name : "failed"));
-      for (int i = 0; i < 30; i++, Thread.sleep(10)) p.send(new ProducerRecord<>("other", "v")); }
+      for (int i = 0; i < burst; i++, Thread.sleep(300 / burst)) p.send(new ProducerRecord<>("other", "v")); }
     } catch (InterruptedException e) {} }).start(); }
   if (a[0].equals("write both")) return;
   if (a[0].equals("write")) for (var p = new KafkaProducer<>(config, new StringSerializer(), new StringSerializer());; Thread.sleep(300)) {
