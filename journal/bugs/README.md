@@ -380,7 +380,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [hang-up-ends-the-admin-of-an-older-sarama](hang-up-ends-the-admin-of-an-older-sarama.md),
   [hang-ups-end-consumers-of-kafkajs](hang-ups-end-consumers-of-kafkajs.md), [heartbeat-while-loading-ends-aiokafka](heartbeat-while-loading-ends-aiokafka.md),
   [helm-rollback-stops-brokers-that-were-not-drained](helm-rollback-stops-brokers-that-were-not-drained.md),
-  [hole-before-a-gap-is-mended-for-ever](hole-before-a-gap-is-mended-for-ever.md), [hung-leader-elected-again](hung-leader-elected-again.md),
+  [hole-before-a-gap-is-mended-for-ever](hole-before-a-gap-is-mended-for-ever.md),
+  [hung-follower-beside-a-restarted-leader](hung-follower-beside-a-restarted-leader.md), [hung-leader-elected-again](hung-leader-elected-again.md),
   [hung-reads-stall-a-comparison](hung-reads-stall-a-comparison.md), [hung-voter-keeps-a-useless-leader](hung-voter-keeps-a-useless-leader.md),
   [idempotent-kafkajs-stands-still](idempotent-kafkajs-stands-still.md), [idle-leader-stays](idle-leader-stays.md),
   [idle-partition-behind-a-cut-link-fails-every-fetch](idle-partition-behind-a-cut-link-fails-every-fetch.md),
@@ -682,8 +683,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
 - **Wrong answers:** [history-lost-before-version-12](history-lost-before-version-12.md).
 - **Crashes and hangs:** [broker-exits-for-lost-decisions](broker-exits-for-lost-decisions.md),
   [cut-off-leader-with-a-longer-log-is-elected-again](cut-off-leader-with-a-longer-log-is-elected-again.md),
-  [dead-bystander-ends-a-transactional-kafkajs](dead-bystander-ends-a-transactional-kafkajs.md),
-  [hung-follower-beside-a-restarted-leader](hung-follower-beside-a-restarted-leader.md), [leader-must-compact-first](leader-must-compact-first.md),
+  [dead-bystander-ends-a-transactional-kafkajs](dead-bystander-ends-a-transactional-kafkajs.md), [leader-must-compact-first](leader-must-compact-first.md),
   [no-controller-unexplained](no-controller-unexplained.md), [stuck-thread-cannot-refuse](stuck-thread-cannot-refuse.md),
   [topic-that-grows-while-a-static-leader-restarts-is-not-read](topic-that-grows-while-a-static-leader-restarts-is-not-read.md),
   [transactional-producer-hangs-behind-proxies](transactional-producer-hangs-behind-proxies.md).

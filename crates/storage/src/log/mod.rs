@@ -80,6 +80,7 @@ pub struct Log {
     /// The leader would like the log compacted up to here.
     pub(crate) asked_clean: Offset,
     pub(crate) compactable_before: Option<Offset>,
+    pub(crate) keeps_uncommitted: bool,
     /// What it holds before here was copied from a log that was compacted that far, which only readers rely on.
     copied_clean: Offset,
     /// Where the open transactions begin for which a leader's retention does not wait.
@@ -522,6 +523,7 @@ impl Log {
         state.arrivals.note(state.end, arrived);
         self.announced.forget_arrivals_until(state.end);
         self.tail.push(batch);
+        self.tail.known_commit.note_append(batch.header().end_offset(), self.state.committed);
     }
 
     fn truncate(&mut self, to: Offset) -> Vec<Segment> {
