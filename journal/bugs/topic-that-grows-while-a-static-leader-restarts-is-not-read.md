@@ -1,21 +1,15 @@
 # topic-that-grows-while-a-static-leader-restarts-is-not-read
 
-**Status:** open, no time. **Kind:** C.
-
-**Feature:** consuming. **Title:** Partitions that are added while a classic group's static leader restarts get no owner.
-
-**What is left:** If a topic grows while the static member that leads a classic group is away, and that is back within its session, nobody reads the new partitions until the next rebalance. Have any member join or leave, or use `group.protocol=consumer`.
-
-**Met:** in one fault.
-
-**Test:** `topic-that-grows-while-a-static-leader-restarts-is-not-read`, `topic-that-grows-while-a-static-java-restarts-is-not-read`.
+**Status:** fixed. **Kind:** C.
 
 **Found by:** an independent check of the work on 0.6.0.
 
-**How it shows.** A static member closes, its topic gets another partition, and it starts again. A minute later nobody has read that partition. It is so for one member of librdkafka, and for two of Java. Kafka 4.4 fails in the same way.
-It breaks P16: a restart may cost only time, and this wait has no end. Retention can delete the unread records meanwhile.
+**How it showed.** The static leader of a classic group closed, its topic grew, and it came back within its session. A minute later nobody read the new partition, with librdkafka and with Java. Kafka 4.4 fails too.
 
-**The cause.** Only the group's leader asks for a rebalance when a topic grows. In `Classic::join` its successor `fits_its_place`, and takes the old assignment. It has never seen the smaller topic, so it notices no change.
-[A restart amid a handover](static-member-that-restarts-amid-a-handover-orphans-partitions.md) left partitions without an owner in a like way.
+**The cause.** Only the leader watches topics grow. Its successor took the old assignment with no rebalance, and had never seen the old count. It is the sibling of [the restart amid a handover](static-member-that-restarts-amid-a-handover-orphans-partitions.md).
 
-**A fix to try.** Rebalance when a static leader returns, if a partition of a subscribed topic is in no member's assignment.
+**The fix.** The leader's successor begins a rebalance if a subscribed partition is in no assignment (`Classic::leaves_partitions_out`). That reads every member's assignment, so it is not asked for the others.
+
+**The tests.** The case, `topic-that-grows-while-a-static-java-restarts-is-not-read`, and `a_static_leader_that_restarts_assigns_anew_if_a_topic_has_grown_meanwhile`.
+
+**The cost.** A group whose assignor leaves partitions out on purpose rebalances whenever its leader restarts.

@@ -52,8 +52,16 @@ pub fn read_assignment(image: &Image, bytes: &Bytes, subscription: Option<&Bytes
 /// Whether a cooperative member is to give up a partition. The next owner gets that only if the member then joins again.
 pub fn must_revoke(image: &Image, subscription: &Bytes, assignment: &Bytes) -> bool {
     let Some(Subscription { owned, .. }) = Subscription::read(image, subscription) else { return false };
-    let assigned = read::<ConsumerProtocolAssignment>(assignment).unwrap_or_default().assigned_partitions;
-    !owned.is_subset(&existing(image, assigned.into_iter().map(|it| (it.topic, it.partitions))))
+    !owned.is_subset(&assigned(image, assignment).unwrap_or_default())
+}
+
+/// Whatever else the assignment carries.
+pub fn assigned(image: &Image, assignment: &Bytes) -> Option<Partitions> {
+    if assignment.is_empty() {
+        return Some(Partitions::new());
+    }
+    let topics = read::<ConsumerProtocolAssignment>(assignment)?.assigned_partitions;
+    Some(existing(image, topics.into_iter().map(|it| (it.topic, it.partitions))))
 }
 
 /// In version 0, which every client reads.

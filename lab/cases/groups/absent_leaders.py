@@ -18,7 +18,7 @@ def add_partition(cluster, count):
     order(cluster, ["job"], count - 1)
 
 
-@case(fails="1 of 2 partitions")
+@case
 def topic_that_grows_while_a_static_leader_restarts_is_not_read(cluster):
     """P16. A topic grows while the only member, a static one of librdkafka, restarts. In the control the member stays."""
     cluster.grow(1), cluster.create("t", "--partitions 1 --copies 1")
@@ -37,7 +37,7 @@ def topic_that_grows_while_a_static_leader_restarts_is_not_read(cluster):
         return f"after a minute the member has {len(member.assignment())} of 2 partitions"
 
 
-@case(fails="nobody has read")
+@case
 def topic_that_grows_while_a_static_java_restarts_is_not_read(cluster):
     """P16. The same with two static members of Java, whose leader restarts. In the control it stays."""
     cluster.grow(1), cluster.create("t", "--partitions 2 --copies 1")

@@ -3,16 +3,17 @@
 use std::time::Duration;
 
 use shoal_base::mark;
+use shoal_metadata::Image;
 
 use super::member::Member;
 use super::{Classic, PROMISE_BYTES, Phase, subscription};
 use crate::consumer::Consumer;
 use crate::context::Context;
-use crate::embedded::{CONSUMERS, must_revoke};
+use crate::embedded::{CONSUMERS, assigned, must_revoke};
 use crate::limits::{LONGEST_ID, MEMBER_BYTES, MOST_MEMBERS, MOST_PROTOCOLS};
 use crate::record::Key;
 use crate::roster::Listed;
-use crate::{Answer, Join, Joined, Outcome, Refusal, Ticket};
+use crate::{Answer, Join, Joined, Outcome, Partitions, Refusal, Ticket};
 
 /// How long the first member waits for those that were started along with it.
 const GATHER: Duration = Duration::from_millis(500);
@@ -72,7 +73,9 @@ impl Classic {
                     .eq(former.protocols.iter().map(|(name, _)| name))
                 && (protocol_type != CONSUMERS
                     || subscription::are_alike(member.subscription(), former.subscription())
-                        && !was_handing_over());
+                        && !was_handing_over()
+                        && !(former_id == self.generation.leader
+                            && self.leaves_partitions_out(cx.world.image)));
             if fits_its_place {
                 mark!("groups: a static classic member takes its old place");
                 return Ok(Some(Answer::Joined(self.succeed(cx, former_id, id, member, can_skip_assigning))));
@@ -81,6 +84,14 @@ impl Classic {
             self.remove(cx, &former_id, Refusal::FencedInstance);
         }
         Ok(self.await_others(cx, ticket, id, protocol_type, member))
+    }
+
+    /// Only the leader watches topics grow, and its successor never saw what they had before.
+    fn leaves_partitions_out(&self, image: &Image) -> bool {
+        let all: Option<Vec<_>> = self.members.values().map(|it| assigned(image, &it.assignment)).collect();
+        let Some((topics, all)) = self.topics(image).zip(all) else { return false };
+        let owned = Partitions::from_iter(all.into_iter().flatten().filter(|it| topics.contains(&it.topic)));
+        owned.len() < topics.iter().filter_map(|&it| image.topic(it)).map(|it| it.partitions.len()).sum()
     }
 
     /// The same while the members are in a consumer group. The ids that were handed out stay here, and so outlast either change.

@@ -289,3 +289,12 @@ fn a_static_member_that_restarts_before_it_has_handed_over_begins_the_second_rou
         assert_eq!((joined.generation, joined.skip_assigning), (generation, generation == 1));
     }
 }
+
+#[test]
+fn a_static_leader_that_restarts_assigns_anew_if_a_topic_has_grown_meanwhile() {
+    let (mut rig, old) = classic(Some("a"), &[], ALL);
+    let added = Record::PartitionsAdded(rig.topic, vec![Partition::new([BrokerId(0)])]);
+    rig.image.apply(added, &mut Delta::default());
+    let joined = rig.join(&mut Caller { instance: old.instance, ..Caller::default() }, &[]).unwrap();
+    assert_eq!((joined.generation, joined.skip_assigning), (2, false));
+}
