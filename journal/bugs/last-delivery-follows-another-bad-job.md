@@ -14,4 +14,4 @@
 
 **The cost.** A busy member gets no new records until it or another holds nothing, for one lock's duration at most. A queue with bad jobs took up to 40% longer to drain. After a coordinator's move, last deliveries wait until every leader has spoken, which takes 10 s if one is idle.
 
-**What no broker can know.** A member may end during a lone last delivery for a reason of its own, such as a record whose lock it has lost. It sends what a member sends that the last delivery has ended. To tell them apart is to have no limit on deliveries.
+**The rest.** [A record whose lock has run out](last-delivery-follows-a-lost-lock.md) no longer counts as held. We first took that for a limit, and a second reader showed that it is none.

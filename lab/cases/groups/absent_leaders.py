@@ -33,6 +33,7 @@ def topic_that_grows_while_a_static_leader_restarts_is_not_read(cluster):
     FAULT and member.close()
     add_partition(cluster, 2)
     member = join() if FAULT else member
+    order(cluster, ["the join may have polled the first"], 1)
     if not until(60, lambda: member.poll(0.2)):
         return f"after a minute the member has {len(member.assignment())} of 2 partitions"
 

@@ -201,7 +201,11 @@ fn each_consumer_of_one_name_is_refused_once_unless_it_then_connects_anew() {
 #[test]
 fn librdkafka_is_hung_up_on_if_it_stays_silent_after_its_coordinator_is_fenced() {
     use shoal_kafka_codec::messages::{FindCoordinatorRequest, MetadataRequest};
-    for (metadata_version, speaks, is_closed) in [(13, false, true), (13, true, false), (12, false, false)] {
+    let stories = [(13, false, true), (13, true, false), (12, false, false)];
+    // Its threads race to ask for metadata and for the coordinator.
+    for ((metadata_version, speaks, is_closed), is_metadata_first) in
+        stories.into_iter().flat_map(|it| [(it, true), (it, false)])
+    {
         let mut cluster = crate::groups::cluster(1);
         cluster.commit([crate::groups::succession(&cluster, 1)]);
         let client = cluster.connect(0);
@@ -210,9 +214,13 @@ fn librdkafka_is_hung_up_on_if_it_stays_silent_after_its_coordinator_is_fenced()
             3,
             &ApiVersionsRequest::default().with_client_software_name("librdkafka".into()),
         );
-        // Its threads race to send these two.
+        if is_metadata_first {
+            cluster.call(client, metadata_version, &MetadataRequest::default());
+        }
         let found = cluster.call(client, 2, &FindCoordinatorRequest::default().with_key("dispatch".into()));
-        cluster.call(client, metadata_version, &MetadataRequest::default());
+        if !is_metadata_first {
+            cluster.call(client, metadata_version, &MetadataRequest::default());
+        }
         set_state_of(&mut cluster, BrokerId(found.node_id.0), BrokerState::Fenced);
         cluster.wait(1000);
         if speaks {

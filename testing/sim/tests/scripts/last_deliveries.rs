@@ -39,7 +39,7 @@ async fn busy(sim: &Sim) -> Busy {
 
 async fn gets_nothing(session: &mut ShareSession, why: &str) {
     for _ in 0..6 {
-        assert_eq!(session.fetch().await.unwrap_or_default(), [], "{why}");
+        assert_eq!(session.fetch().await.unwrap(), [], "{why}");
     }
 }
 
@@ -107,5 +107,17 @@ fn a_new_coordinator_allows_none_until_it_has_heard_of_all_locks() {
         assert!(accept_all(&mut at_b).await);
         sim.within(secs(1), "it follows", receive(sim, &mut at_a, &[(0, 2)])).await;
         sim.start(coordinator);
+    });
+}
+
+/// `journal/bugs/last-delivery-follows-a-lost-lock.md`
+#[test]
+#[should_panic(expected = "a last delivery joins a record that its member has never answered for")]
+fn last_delivery_follows_a_lost_lock() {
+    apart(async |sim| {
+        let Busy { mut at_a, at_b: _still_at_work, .. } = busy(sim).await;
+        sim.sleep(secs(31)).await;
+        gets_nothing(&mut at_a, "a last delivery joins a record that its member has never answered for")
+            .await;
     });
 }
