@@ -3,7 +3,7 @@
 Each has a file that tells how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. A bug's kind is (A) lost data, (B) a wrong answer,
 (C) a crash or hang, (D) a security hole, or (E) another broken promise. What is left of each is under [Known issues](../../docs/known-issues.md).
 
-## Fixed (953)
+## Fixed (955)
 
 - **Lost data:** [a-seed-outvotes-a-survivor](a-seed-outvotes-a-survivor.md), [abandoned-request](abandoned-request.md),
   [another-kafka-brokers-retention-empties-the-copy](another-kafka-brokers-retention-empties-the-copy.md),
@@ -675,12 +675,12 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [refused-voter-cannot-stand-in](refused-voter-cannot-stand-in.md), [two-of-three-return-in-vain](two-of-three-return-in-vain.md),
   [wiped-plus-dead-stops](wiped-plus-dead-stops.md).
 
-## There was no time for these (30)
+## There was no time for these (29)
 
 - **Lost data:** [clone-with-its-memory-is-the-original](clone-with-its-memory-is-the-original.md),
-  [reverted-machine-stays-trusted](reverted-machine-stays-trusted.md), [rollback-unseen](rollback-unseen.md),
-  [store-on-record-is-removed-all-the-same](store-on-record-is-removed-all-the-same.md), [unseen-damage-is-a-second-disk](unseen-damage-is-a-second-disk.md),
-  [voters-go-back-beside-one-dead-machine](voters-go-back-beside-one-dead-machine.md).
+  [last-delivery-follows-a-lost-lock](last-delivery-follows-a-lost-lock.md), [reverted-machine-stays-trusted](reverted-machine-stays-trusted.md),
+  [rollback-unseen](rollback-unseen.md), [store-on-record-is-removed-all-the-same](store-on-record-is-removed-all-the-same.md),
+  [unseen-damage-is-a-second-disk](unseen-damage-is-a-second-disk.md), [voters-go-back-beside-one-dead-machine](voters-go-back-beside-one-dead-machine.md).
 - **Wrong answers:** [history-lost-before-version-12](history-lost-before-version-12.md).
 - **Crashes and hangs:** [broker-exits-for-lost-decisions](broker-exits-for-lost-decisions.md),
   [cut-off-leader-with-a-longer-log-is-elected-again](cut-off-leader-with-a-longer-log-is-elected-again.md),

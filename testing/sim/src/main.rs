@@ -26,6 +26,7 @@ const RARE: u64 = 125;
 const LEFT_TO_TESTS: &[&str] = &[
     "api: a permit comes after its transaction's marker",
     "api: trickles are further apart, since their consumer is late",
+    "controller: slowness after a stall demotes nobody",
     "replication: writes make room for a follower that is behind",
     "shares: a leader is fenced",
     "shares: a request gives up waiting for its coordinator",
