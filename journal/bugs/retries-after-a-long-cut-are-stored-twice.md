@@ -13,6 +13,6 @@ The fix of [backdated-records-are-stored-twice](backdated-records-are-stored-twi
 
 **The fix.** Thinning spares each producer's last five batches. Only a budget that is used up takes those.
 
-**The tests.** `batches_of_earlier_leaders_grow_old_by_the_logs_own_clock_and_the_last_five_never`, which failed without the fix, and the case of this name.
+**The tests.** `batches_of_earlier_leaders_grow_old_by_the_logs_own_clock_and_the_last_five_never`, which failed without the fix, and the case of this name. `old_batches_of_an_earlier_leader_are_forgotten_once_half_of_the_budget_is_used` replaces a test that demanded the bug.
 
 **The cost.** A producer that has gone keeps 240 bytes in each of its partitions until it expires or room is needed, where it kept 112. No release had this bug.

@@ -289,14 +289,25 @@ fn steady_producers_keep_their_last_batches_before_any_is_evicted() {
 }
 
 #[test]
-fn old_batches_are_forgotten_once_half_of_the_budget_is_used() {
-    for (producers, are_kept) in [(50, true), (100, false)] {
+fn old_batches_of_an_earlier_leader_are_forgotten_once_half_of_the_budget_is_used() {
+    for (producers, are_kept) in [(40, true), (60, false)] {
         let mut rig = rig(1, keep_all());
-        write(&mut rig, P, 0..producers, 6);
-        rig.wait(700);
-        write(&mut rig, P, [producers], 1);
-        rig.wait(5);
-        assert_eq!(is_remembered(&rig, P, 0, 4), are_kept);
-        assert!(is_remembered(&rig, P, 0, 5));
+        for (first, producer) in
+            (0..8).flat_map(|first| (0..producers).map(move |producer| (first, producer)))
+        {
+            let (end, epoch) = (rig.store.log(P).unwrap().end(), LeaderEpoch(i32::from(first >= 3)));
+            rig.store.append(rig.now, P, batch(producer, 0, first, 100).place(end, epoch));
+            rig.store.commit(P, Offset::MAX);
+        }
+        for (producer, waits) in [(100, 5), (101, 700), (102, 5)] {
+            assert!(is_remembered(&rig, P, 0, 2) || producer == 102);
+            let end = rig.store.log(P).unwrap().end();
+            rig.store.append(rig.now, P, batch(producer, 0, 0, 100).place(end, LeaderEpoch(1)));
+            rig.store.commit(P, Offset::MAX);
+            rig.settle();
+            rig.wait(waits);
+        }
+        assert_eq!(is_remembered(&rig, P, 0, 2), are_kept);
+        assert!((3..8).all(|first| is_remembered(&rig, P, 0, first)));
     }
 }

@@ -307,7 +307,9 @@ fn how_often_a_long_tail_is_taken_for_a_loss() {
 /// The backlog takes over twice as long as the stall, and fills the broker's link meanwhile.
 #[test]
 fn a_stall_at_seven_tenths_of_the_links_rate_moves_no_leader() {
+    let respites = std::rc::Rc::new(std::cell::Cell::new(0));
     for (seed, stall) in (0..).zip([2000, 2000, 1400, 900].map(ms)) {
+        let respites = respites.clone();
         script(with_tls(6, seed), async move |sim| {
             let load = Load::placed(sim).await;
             load.records.set(8);
@@ -323,7 +325,11 @@ fn a_stall_at_seven_tenths_of_the_links_rate_moves_no_leader() {
                 pause(sim, victim, stall).await;
                 sim.expect_throughout(secs(15), "no leader moves", || leaders_moved(sim) == 0).await;
             }
+            respites.update(|it| {
+                it + shoal_base::marks::times_reached("controller: slowness after a stall demotes nobody")
+            });
             load.stop(sim);
         });
     }
+    assert!(respites.get() > 0);
 }
