@@ -675,13 +675,16 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [refused-voter-cannot-stand-in](refused-voter-cannot-stand-in.md), [two-of-three-return-in-vain](two-of-three-return-in-vain.md),
   [wiped-plus-dead-stops](wiped-plus-dead-stops.md).
 
-## There was no time for these (29)
+## There was no time for these (32)
 
 - **Lost data:** [clone-with-its-memory-is-the-original](clone-with-its-memory-is-the-original.md),
   [last-delivery-follows-a-lost-lock](last-delivery-follows-a-lost-lock.md), [reverted-machine-stays-trusted](reverted-machine-stays-trusted.md),
   [rollback-unseen](rollback-unseen.md), [store-on-record-is-removed-all-the-same](store-on-record-is-removed-all-the-same.md),
   [unseen-damage-is-a-second-disk](unseen-damage-is-a-second-disk.md), [voters-go-back-beside-one-dead-machine](voters-go-back-beside-one-dead-machine.md).
-- **Wrong answers:** [history-lost-before-version-12](history-lost-before-version-12.md).
+- **Wrong answers:** [first-backup-after-a-drill-passes-for-whole](first-backup-after-a-drill-passes-for-whole.md),
+  [history-lost-before-version-12](history-lost-before-version-12.md),
+  [move-that-names-a-drills-topic-passes-over-it](move-that-names-a-drills-topic-passes-over-it.md),
+  [next-standby-keeps-the-records-of-a-drill](next-standby-keeps-the-records-of-a-drill.md).
 - **Crashes and hangs:** [broker-exits-for-lost-decisions](broker-exits-for-lost-decisions.md),
   [cut-off-leader-with-a-longer-log-is-elected-again](cut-off-leader-with-a-longer-log-is-elected-again.md),
   [dead-bystander-ends-a-transactional-kafkajs](dead-bystander-ends-a-transactional-kafkajs.md), [leader-must-compact-first](leader-must-compact-first.md),
