@@ -600,8 +600,8 @@ fn a_burst_of_writes_waits_at_its_gateway_for_as_long_as_its_queue_moves() {
         cluster.brokers[1].api.update_balances(|all| *all = vec![(shoal_base::BrokerId(0), roomy)]);
         cluster.silent = true;
         (0..10_000).for_each(|_| cluster.send(client, 7, &request.clone().with_acks(acks)));
-        for _ in 0..500 {
-            cluster.wait(50);
+        for _ in 0..250 {
+            cluster.wait(100);
             cluster.deliver_once();
         }
         assert_eq!(end(&cluster, 1, 1), 10_001, "acks={acks}");
