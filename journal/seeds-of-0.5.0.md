@@ -19,7 +19,7 @@ The replay had the old segments, and took the list of aborted transactions from 
 
 ## Seed 5010288: a stall
 
-[Late messages of dead runs put off every election after an adoption](bugs/rare-seeds-stall.md#seed-5010288-at-2e79289b). Nothing was lost. It is not mended.
+[Late messages of dead runs put off every election after an adoption](bugs/rare-seeds-stall.md#seed-5010288-at-2e79289b). Nothing was lost. It was mended after the release.
 
 ## Seed 5007692 at 6fe36d71
 
