@@ -18,3 +18,5 @@ With one broker of three dead, that fails once in 729. A commit that fails leave
 Any failed write renews the metadata. A producer that wrote to all leaders soon had one, but behind its [gateway](../gateway.md) it notices only the gateway's death. So the gateway has made this likelier.
 
 **Not tried.** A gateway could refuse one write after each fence. That would be a needless refusal, of the kind that [has ended such producers before](refused-metadata-ends-a-transactional-kafkajs.md).
+
+It breaks P59.

@@ -21,3 +21,5 @@ An independent check of the work on 0.6.0 showed it. With one link between two b
 **The tests.** The case, and `gateway-that-comes-and-goes-delivers-a-record-twice`, which got 40 of 792 records twice before and none now. `a_consumer_is_hung_up_on_once_at_its_new_gateway_if_the_old_one_still_serves` has both directions.
 
 **The cost.** A consumer pauses for up to twice its `maxWaitTimeInMs` at such a change. So does one that starts within six minutes of it. KafkaJS's fetches stay on the data thread.
+
+It breaks P59.

@@ -26,3 +26,5 @@ If one does not pass, all come to it, and those that fail are told no end and no
 **The cost.** An empty answer to a session takes one more round trip, and its sentinels are sought anew after each change of the metadata. It was not timed.
 
 **What lost,** on reading. To bring every partition to the barrier would undo what sessions are for. An answer that has records still leaves idle partitions out, for as long as a change of the metadata takes to arrive.
+
+It breaks P16.

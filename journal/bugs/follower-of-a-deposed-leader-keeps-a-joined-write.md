@@ -13,3 +13,5 @@
 **What failed.** At first such a follower cut its log too. But its high watermark lags its leader's. With four replicas that all survived, an independent check saw a take-over set committed records aside in three runs of six. That is likelier than the bug, so it was taken out.
 
 **A fix to try.** Cut only once no other replica can be heard, and no further back than the highest high watermark of those that are.
+
+It breaks X2.

@@ -24,3 +24,5 @@ On any cluster that meets a consumer which does not read from every broker. Behi
 
 **Options, on reading.** To go on listing the dead broker would spare the second wait, but KafkaJS [asks listed brokers by chance](dead-bystander-ends-a-transactional-kafkajs.md).
 To list only the gateway would end both, and that entry too. The gateway would then have to pass on the requests of groups and transactions.
+
+It breaks P59.

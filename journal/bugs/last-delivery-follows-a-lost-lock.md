@@ -17,3 +17,5 @@
 **The cause.** A lock that runs out, or ends with its session or its leader, leaves the holdings that the coordinator knows.
 
 **A fix to try.** Count a lapsed record as held until its session answers for it or ends. A member that never answers would then get no last delivery, so it must not be drained either.
+
+It breaks S1.

@@ -15,3 +15,5 @@
 **The cause.** The leader acknowledges each write after 2.9 s, and its answer takes as long again. 0.5.0 failed every write after 2.8 s, and so said Failing. A write [now waits while its partition makes progress](../admission-by-delivery.md), and a stock client's succeeds here.
 
 **A fix to try.** Count a write as overdue if its wait and the measured round trip add up to more than its time-out.
+
+It breaks P75.

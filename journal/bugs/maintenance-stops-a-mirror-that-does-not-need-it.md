@@ -1,14 +1,6 @@
 # maintenance-stops-a-mirror-that-does-not-need-it
 
-**Status:** open, no time. **Kind:** E.
-
-**Feature:** mirroring. **Title:** A broker in maintenance can stop a mirror or a restore that does not need it.
-
-**What is left:** While a broker is in maintenance, a mirror does not start and a restore fails if a topic's `min.insync.replicas` leaves no spare at the *default* replication factor, although the topic has more replicas. End the maintenance first.
-
-**Met:** in one fault.
-
-**Test:** `maintenance-stops-a-mirror-that-does-not-need-it` and `maintenance-stops-a-restore-that-does-not-need-it`.
+**Status:** fixed. **Kind:** E.
 
 **Found by:** an independent check of the work on 0.6.0.
 
@@ -17,3 +9,9 @@ But a mirror that is started then ends with "cannot try a topic's configs: … _
 A running mirror that meets a new topic with that config takes no cut for any topic until the maintenance ends. It breaks M1, M7 and N81. 0.5.0 passes both cases.
 
 **The cause.** `objection_to` (`mirror/src/cluster/topics.rs`) tries each set of configs by validating a topic of the default replication factor, and takes any error but INVALID_CONFIG for a failure. Since [leaves to stop stand](topic-replicas-takes-back-a-leave-to-stop.md), `check_leaves_stand` refuses that imaginary topic.
+
+**The fix.** That refusal comes only once the configs have passed, so the trial takes it for no objection. The real topic is judged when it is made.
+
+**The tests.** The cases of `lab/cases/mirror/in_maintenance.py`.
+
+**The cost.** None. No release had this bug.

@@ -8,7 +8,7 @@ from support.standbys import mirror, site
 STRICT = "--partitions 1 --set min.insync.replicas=3"
 
 
-@case(fails="__shoal_mirror_rehearsal-0 would take no writes")
+@case
 def maintenance_stops_a_mirror_that_does_not_need_it(cluster):
     """A copy has five replicas and needs three. Its mirror restarts while a broker is in maintenance. In the control none is."""
     cluster.grow(5), (source := site(cluster, 7)).create("t", STRICT), put_lines(source, "t", range(10))
@@ -20,7 +20,7 @@ def maintenance_stops_a_mirror_that_does_not_need_it(cluster):
         return f"no cut comes, and t has {len(cluster.read('t'))} of 110 records: {told}"
 
 
-@case(fails="__shoal_mirror_rehearsal-0 would take no writes")
+@case
 def maintenance_stops_a_restore_that_does_not_need_it(cluster):
     """Such a topic is restored while a broker is in maintenance. In the control none is."""
     cluster.grow(5), cluster.create("t", f"{STRICT} --copies 5"), put_lines(cluster, "t", range(10))

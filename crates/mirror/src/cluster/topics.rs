@@ -258,6 +258,8 @@ impl Cluster {
         });
         match rehearsal.await {
             Err(error) if error.code() == Some(ResponseError::InvalidConfig) => Ok(Some(error.to_string())),
+            // The configs have passed, and only this topic's made-up replicas would need a broker in maintenance.
+            Err(error) if error.code() == Some(ResponseError::InvalidRequest) => Ok(None),
             outcome => self.needed("try a topic's configs", outcome).map(|()| None),
         }
     }
