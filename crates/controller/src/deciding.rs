@@ -27,6 +27,12 @@ impl Controller {
             return Decision { records: draft.into_records(), ..Decision::default() };
         }
         parts.hear_brokers(now, &mut draft);
+        // A survey takes longer than a rack's fence, and no election or registration is to wait for it.
+        let has_registered =
+            || draft.image().brokers().any(|it| !image.is_current(it.id(), it.incarnation()));
+        if draft.has_new_leaders() || draft.len() > 0 && has_registered() {
+            parts.repair.give_way(now.at);
+        }
         let answers = parts.answer_admins(now, image, &mut draft);
         for (from, proposal) in parts.inbox.proposals.take(now.at, image) {
             in_sync::change(&mut draft, from, &proposal);

@@ -89,6 +89,22 @@ fn a_returning_rack_is_vouched_for_in_order_and_in_bounded_entries() {
 }
 
 #[test]
+fn a_registration_waits_for_no_survey() {
+    let mut world = World::new(6, 3);
+    world.create(1, 6);
+    world.set("rebuild.after.ms", "1000");
+    world.fence([4, 5]);
+    world.now.at = world.now.at + Duration::from_secs(5);
+    let has_surveyed =
+        |world: &World| world.image.numbered_events().any(|(_, it)| it.text.contains("rebuilt"));
+    world.queue_start(5, "rack2".to_owned());
+    world.commit();
+    assert!(world.image.is_live(BrokerId(5)) && !has_surveyed(&world));
+    world.wait(50);
+    assert!(has_surveyed(&world));
+}
+
+#[test]
 fn three_hundred_brokers_live_through_it_all() {
     life_of_a_cluster(300, 40, 1000);
 }

@@ -16,6 +16,9 @@ use shoal_base::{Moment, mark};
 const PERIOD: Duration = Duration::from_secs(2);
 /// It is owed so many times what it misses. Writes then keep two thirds of their rate.
 const OUTRUN: u64 = 2;
+/// So many periods in a row may gain it nothing. The end of a transfer makes a pause.
+const PATIENCE: u8 = 2;
+const PATIENCE_ONCE_IT_HAS_HELPED: u8 = 4;
 /// After a try that gained nothing.
 const REST: Duration = Duration::from_secs(8);
 /// A follower that has been sent nothing for so long has caught up, or is stuck.
@@ -39,7 +42,7 @@ pub(super) struct Arrears {
     fed_at: Moment,
     /// While writes make room, what it was fed in the last period before.
     fed_before: Option<u64>,
-    was_poor: bool,
+    patience: u8,
     bytes: u64,
     trailed_at: Option<Moment>,
     /// The end of its last time to join.
@@ -82,9 +85,12 @@ impl Arrears {
         if now - self.began >= PERIOD {
             let is_crowded = crowded_at.is_some_and(|at| at >= self.began) && now - self.began < 2 * PERIOD;
             let Ground { missed, fed, .. } = mem::take(&mut self.ground);
-            // One poor period may be the pause at the end of a transfer.
-            let is_poor = self.fed_before.is_some_and(|before| 10 * fed < 11 * before);
-            let is_in_vain = mem::replace(&mut self.was_poor, is_poor) && is_poor;
+            self.patience = match self.fed_before {
+                None => PATIENCE,
+                Some(before) if 10 * fed < 11 * before => self.patience - 1,
+                Some(_) => PATIENCE_ONCE_IT_HAS_HELPED,
+            };
+            let is_in_vain = self.patience == 0;
             self.fed_before.take_if(|_| is_in_vain);
             self.began = if is_in_vain { now + REST } else { now };
             if !is_in_vain && is_crowded && (missed / 2..missed * 5 / 4).contains(&fed) {

@@ -68,7 +68,9 @@ impl Peer {
 
     /// Whether the link has enough on its way that only what is urgent should follow. One round is always allowed.
     pub fn has_enough(&self, round_bytes: usize, background: Background) -> bool {
-        let is_full = self.dues.balance.is_full() && !self.background(background).loses_ground;
+        // Light writes that need this follower would stop once it is overdrawn.
+        let balance = self.dues.balance;
+        let is_full = if background.loses_ground { balance.is_overdrawn(1) } else { balance.is_full() };
         let backlog = self.link.as_ref().map(|link| &link.backlog).filter(|it| !it.rounds.is_empty());
         backlog.is_some_and(|backlog| is_full || !backlog.window.has_room(round_bytes))
     }
