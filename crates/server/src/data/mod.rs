@@ -173,8 +173,7 @@ impl DataLoop {
         let (mut this, account) = (Box::new(self), clock::ThreadAccount::of_this_thread());
         loop {
             let now = clock::moment();
-            this.io_threads
-                .review(now, this.clients.scheduler.backlog(), || account.times(false).waited_for_a_core);
+            this.io_threads.review(now, this.clients.scheduler.backlog());
             let are_away = this.deciders.review(now, this.io_threads.have_all_sockets());
             if are_away != this.plane.replicas().are_away() {
                 tracing::debug!(are_away, "the deciders move");

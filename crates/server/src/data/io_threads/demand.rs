@@ -4,7 +4,6 @@ use std::mem;
 use std::time::Duration;
 
 use shoal_base::Moment;
-use shoal_base::failover::STALL_OF_NOTE;
 
 use crate::data::dismissal::Dismissal;
 
@@ -13,10 +12,6 @@ const WINDOW: Duration = Duration::from_millis(50);
 const BUSY: f64 = 0.9;
 /// Or when more clients than this wait, since one turn would not serve them all.
 const CROWD: usize = 64;
-/// A data thread that waits for a core for this share of its time finds a crowd after each wait, and another thread would only
-/// wait too. It takes a larger crowd then. See journal/dismissing-helpers.md.
-const STARVED: f64 = 0.2;
-const CROWD_IF_STARVED: usize = 256;
 /// A thread's requests wait for all its other sockets, so another is added well before it is saturated.
 const BUSY_THREAD: f64 = 0.6;
 /// One goes once the others could have done all its work within this share of their time.
@@ -31,8 +26,6 @@ const CALM_FOR: Duration = Duration::from_millis(200);
 pub struct Cpu {
     pub data_thread: Duration,
     pub io_threads: Duration,
-    /// How long the data thread has waited for a core.
-    pub data_thread_waited: Duration,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -59,8 +52,6 @@ pub struct Demand {
     window: Reading,
     /// In this window.
     fewest_waiting: usize,
-    /// The share of the last windows in which the data thread waited for a core.
-    starvation: f64,
     /// From when the last thread came, or it was last asked whether one can go.
     long_window: Reading,
     dismissal: Dismissal,
@@ -72,24 +63,17 @@ impl Demand {
     }
 
     pub fn review(&mut self, now: Moment, waiting_clients: usize, cpu: impl FnOnce() -> Cpu) {
-        let elapsed = now - self.window.at;
-        // A broker that has stood still needs help at once.
-        let has_stalled = elapsed >= STALL_OF_NOTE;
-        let crowd = if self.starvation >= STARVED && !has_stalled { CROWD_IF_STARVED } else { CROWD };
-        if waiting_clients > crowd {
+        if waiting_clients > CROWD {
             self.threads = self.threads.max(1).min(self.most);
             self.dismissal.note_need(now);
         }
         self.fewest_waiting = self.fewest_waiting.min(waiting_clients);
-        if self.most == 0 || elapsed < WINDOW {
+        if self.most == 0 || now - self.window.at < WINDOW {
             return;
         }
         let reading = Reading { at: now, cpu: cpu() };
-        let waited = reading.cpu.data_thread_waited.saturating_sub(self.window.cpu.data_thread_waited);
-        self.starvation =
-            if has_stalled { 0.0 } else { 0.8 * self.starvation + 0.2 * waited.div_duration_f64(elapsed) };
         let (data, io) = reading.since(mem::replace(&mut self.window, reading));
-        let is_crowded = mem::replace(&mut self.fewest_waiting, usize::MAX) > crowd;
+        let is_crowded = mem::replace(&mut self.fewest_waiting, usize::MAX) > CROWD;
         let is_short = match self.threads {
             0 => data >= BUSY,
             1 => data >= BUSY || io >= BUSY_THREAD,
@@ -181,20 +165,6 @@ mod tests {
         };
         assert!((0..100).all(|number| turn(number, 2 * CROWD) == 1));
         assert!((100..160).any(|number| turn(number, 0) == 0));
-    }
-
-    #[test]
-    fn a_thread_that_lacks_a_core_gets_help_only_for_a_large_crowd_or_after_a_stall() {
-        let hires = |crowd, pause| {
-            let mut broker = Broker(Demand::up_to(7), Moment::START, Cpu::default());
-            for _ in 0..20 {
-                broker.2.data_thread_waited += WINDOW / 2;
-                broker.after(1, 0.2, 0.2);
-            }
-            broker.0.review(broker.1 + pause, crowd, || broker.2);
-            broker.0.threads
-        };
-        assert_eq!([hires(200, WINDOW), hires(300, WINDOW), hires(100, STALL_OF_NOTE)], [0, 1, 1]);
     }
 
     #[test]

@@ -78,16 +78,10 @@ impl IoThreads {
     }
 
     /// To be called once a turn, and always by the same thread, whose CPU time it reads.
-    pub fn review(
-        &mut self,
-        now: Moment,
-        waiting_clients: usize,
-        waited_for_a_core: impl FnOnce() -> Duration,
-    ) {
+    pub fn review(&mut self, now: Moment, waiting_clients: usize) {
         let waiting_clients = if now < self.crowded_until { usize::MAX } else { waiting_clients };
         self.demand.review(now, waiting_clients, || Cpu {
             data_thread: clock::thread_cpu(),
-            data_thread_waited: waited_for_a_core(),
             io_threads: Duration::from_nanos(self.cpu_nanos.load(Ordering::Relaxed)),
         });
         self.demand.threads = self.make(self.demand.threads);
@@ -210,7 +204,7 @@ mod tests {
         let after = |sizes: &[usize]| {
             let mut threads = IoThreads::up_to(1);
             for now in (0..20).map(|turn| Moment::START + CROWDED_FOR / 2 * turn) {
-                threads.review(now, 0, Duration::default);
+                threads.review(now, 0);
                 threads.note_replies(now, sizes.iter().copied());
             }
             threads.demand.threads
