@@ -93,7 +93,7 @@ impl Arrears {
             let is_in_vain = self.patience == 0;
             self.fed_before.take_if(|_| is_in_vain);
             self.began = if is_in_vain { now + REST } else { now };
-            if !is_in_vain && is_crowded && (missed / 2..missed * 5 / 4).contains(&fed) {
+            if !is_in_vain && is_crowded && (missed / 2..missed * 11 / 10).contains(&fed) {
                 mark!("replication: writes make room for a follower that is behind");
                 self.fed_before.get_or_insert(fed);
             }
