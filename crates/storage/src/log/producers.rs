@@ -46,6 +46,8 @@ pub enum SequenceCheck {
     OutsideTransaction,
     /// The producer's state was evicted, and the batch may be one that the log has already taken or passed.
     Unknowable,
+    /// The batch begins an epoch with a record that the last one has stored. Only a leader finds that out.
+    Renumbered,
 }
 
 impl From<Original> for SequenceCheck {
@@ -409,6 +411,13 @@ impl Producers {
         }
     }
 
+    /// Whether the batch lies ahead of its producer's last, and a leader of an earlier epoch than this one took that.
+    pub fn is_ahead_since(&self, sequence: Sequence, epoch: LeaderEpoch) -> bool {
+        let newest = self.known.get(sequence.producer).and_then(|producer| producer.sent.last());
+        newest.is_some_and(|it| it.leader_epoch < epoch && it.epoch <= sequence.epoch)
+            && !self.has_used(sequence)
+    }
+
     /// An unknown producer may begin anywhere if it has been forgotten. Whether that is its earliest batch is for the caller to find out.
     pub fn check(&self, sequence: Sequence) -> SequenceCheck {
         let next_if = |in_order| if in_order { SequenceCheck::Next } else { SequenceCheck::OutOfOrder };
@@ -452,6 +461,15 @@ impl Producers {
         self.awaited_in_epoch(sequence).filter(move |it| it.reaches(sequence.first)).map(Sent::original)
     }
 
+    /// The producer's last epoch here, and those of its batches that it may send again, newest first.
+    pub fn last_epoch(&self, producer: i64) -> Option<(i16, impl Iterator<Item = Original>)> {
+        let epoch = self.known.get(producer)?.sent.last()?.epoch;
+        Some((
+            epoch,
+            self.awaited_in_epoch(Sequence { producer, epoch, first: 0, last: 0 }).map(Sent::original),
+        ))
+    }
+
     fn awaited_in_epoch(&self, Sequence { producer, epoch, .. }: Sequence) -> impl Iterator<Item = &Sent> {
         self.known.get(producer).into_iter().flat_map(Producer::awaited).filter(move |it| it.epoch == epoch)
     }
@@ -480,6 +498,11 @@ impl Producers {
     }
 
     /// Where the producer's last batch ends.
+    /// Where the producer's first batch begins that is beyond this offset, which must not be below the high watermark.
+    pub fn first_from(&self, producer: i64, from: Offset) -> Option<Offset> {
+        self.known.get(producer)?.sent.iter().map(|it| it.base_offset).find(|&it| it >= from)
+    }
+
     pub fn end_of(&self, producer: i64) -> Option<Offset> {
         self.known.get(producer).map(Producer::end_offset)
     }

@@ -43,7 +43,7 @@ use self::rejoins::Rejoins;
 use self::session::{Circumstances, Poll, Session, cursor_bytes};
 use self::sessions::{Answer, Outcome, Sessions};
 use self::source::Source;
-use crate::connections::{Connections, Responder};
+use crate::connections::{Connections, Reason, Responder};
 use crate::data::Trickles;
 use crate::gateway::Job;
 use crate::handler::{Call, Handler};
@@ -86,7 +86,7 @@ pub(crate) struct Fetches {
 }
 
 impl Handler for FetchRequest {
-    fn handle(self: Box<Self>, api: &mut Api, Call { now, replicas, to }: Call<'_>) {
+    fn handle(mut self: Box<Self>, api: &mut Api, Call { now, replicas, to }: Call<'_>) {
         let (fetches, connections, connection) = (&mut api.fetches, &mut api.connections, to.connection);
         fetches.sessions.large_responses.forget(connection);
         let profile = connections.profile(connection);
@@ -95,22 +95,38 @@ impl Handler for FetchRequest {
             && !rejoins.are_over(now.at)
             && habits.rejoins_when_refused
             && !connection.is_tunnel()
-            && rejoins.take(now.at, connection)
+            && rejoins.take(now.at, connection, connections)
         {
             return self.turn_away(api, Call { now, replicas, to });
         }
-        if profile.may_fetch_from_a_gateway(&self, to.header.version)
-            && is_for_a_gateway(&self, api, &to, replicas)
+        let has_a_gateway = habits.has_a_fetcher_for_each_broker && profile.was_shown_a_gateway();
+        if habits.has_a_fetcher_for_each_broker
+            && !connection.is_tunnel()
+            && api.gateway.may_fetch_twice(now.at, connection, &self, replicas, connections)
         {
-            let job = Job::of_fetch(now.at, to, *self, replicas.image());
-            return api.pass_on(now, job, replicas);
+            return connections.close(connection, Reason::GatewayChanged);
+        }
+        if profile.may_fetch_from_a_gateway(&self, to.header.version)
+            && replicas.image().version >= crate::gateway::SINCE
+        {
+            // A session could not follow a leader that moves away. Any that its client has is from before it was shown a gateway.
+            if std::mem::replace(&mut self.session_epoch, CLOSING_EPOCH) > 0 {
+                let error = ErrorCode::FetchSessionIdNotFound.code();
+                fetches.end_session(connection);
+                return connections.respond(to, &FetchResponse::default().with_error_code(error));
+            }
+            if is_for_a_gateway(&self, api, &to, replicas) {
+                let job = Job::of_fetch(now.at, to, *self, replicas.image());
+                return api.pass_on(now, job, replicas);
+            }
         }
         let (fetches, connections) = (&mut api.fetches, &mut api.connections);
         let me = replicas.own_registration().map(|me| me.id());
         let whereabouts = fetches.sessions.racks.locate(now.at, replicas.image(), me, &self.rack_id, habits);
         let quota = quota_of(now.at, connection, connections);
-        // Debts, rejoins and the choice of a follower take what only this thread knows.
+        // Debts, rejoins, a change of gateway and the choice of a follower take what only this thread knows.
         let must_stay = quota.is_some_and(|(debt, _)| !debt.is_zero())
+            || has_a_gateway
             || habits.rejoins_when_refused && fetches.rejoins.is_some()
             || matches!(whereabouts, Whereabouts::Rack(_));
         let Some(notes) = connections.notes(connection).map(|it| &mut it.fetches) else { return };
@@ -211,13 +227,14 @@ impl Fetches {
     /// The connection's fetch is to wait for no more records.
     pub fn hurry(&mut self, now: Moment, connection: ConnectionId) {
         if let Some((session, _)) = self.sessions.get_mut(connection) {
-            session.answer_by(now);
+            session.hurry(now);
             self.sessions.wake_fetch(connection);
         }
     }
 
-    /// A gateway has answered the connection's fetch.
-    pub fn note_answer(&mut self, now: Moment, connection: ConnectionId) {
+    /// This thread has answered the connection's fetch, by itself or as a gateway.
+    pub fn note_answer(&mut self, now: Moment, connection: ConnectionId, connections: &mut Connections) {
+        connections.notes(connection).into_iter().for_each(|it| it.fetches.answered = Some(now));
         self.rejoins.iter_mut().for_each(|rejoins| rejoins.note_answer(now, connection));
     }
 
@@ -415,7 +432,7 @@ impl Fetches {
                 note_ends(now.at, &mut notes.endless_since, lacks_an_end);
                 notes.is_at_tail = is_at_tail;
             }
-            self.note_answer(now.at, connection);
+            self.note_answer(now.at, connection, connections);
             connections.fetched_bytes += frame.len() as u64;
             connections.reply(to, frame);
         }
