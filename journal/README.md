@@ -24,6 +24,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [histories](histories.md): logs note who wrote each epoch, and leader epochs never fall.
 - [admission-by-delivery](admission-by-delivery.md): a broker takes in what each follower confirms, and why answers alone tell too late of a narrow link.
 - [catching-up](catching-up.md): old data travels as ranges, straight into segments, at a pace that writers set.
+- [cost-of-a-fence](cost-of-a-fence.md): the controller's work for a rack's loss and return takes milliseconds, and what now goes first.
 - [returning-rack](returning-rack.md): a rack registers together and rejoins link by link, and the pace no longer learns its own harm.
 - [moves-by-bytes](moves-by-bytes.md): moves are bounded by bytes, leaders by a share, and the scrub by a deadline.
 - [read-path](read-path.md): a fetch loads only what it will serve.

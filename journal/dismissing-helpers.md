@@ -32,3 +32,19 @@ The third figures are from other minutes. **The p99 is no better, and perhaps wo
 
 Each second, every decider but the first added up what an erasure would copy, over all its logs in one poll, and copied a batch out of each on the way. The sweep now does that as it goes, 512 logs at a time.
 In 14 s of three brokers with 12,000 logs, a profile had 354 ms of such polls, each of 6 to 14 ms, and now has 7. Passes of 6 to 9 ms remain, for shared files and for the size of the logs.
+
+## Hiring on a starved machine
+
+A data thread that waits for a core finds a crowd after each wait, and so hires. Three brokers on two or three crowded cores took 21,000 one-record writes a second from 1,000 producers, in debug builds and in turn.
+
+| | CPU a record, µs | Median, ms | p99 |
+|---|--:|--:|--:|
+| As it is | 63, 65 | 43, 46 | 115, 116 |
+| No crowd ever hires | 50, 42 | 38, 44 | 82, 135 |
+| As it is, in other minutes | 43, 63, 48 | 127, 39, 19 | 306, 81, 40 |
+| A starved thread needs a crowd of 256 (`98253b330`) | 49, 57, 42 | 96, 70, 28 | 320, 164, 67 |
+| As it is, on two cores | 63, 71, 63, 53 | 8, 12, 6, 7 | 58, 42, 17, 56 |
+| A crowd of 256 | 54, 59, 56, 59 | 7, 9, 7, 11 | 77, 74, 31, 55 |
+
+**We had guessed that such threads only add wake-ups.** They do cost up to a third more CPU. But without them the p99 was longer in six of seven pairs, probably since two threads get more of a shared core than one. So that commit was reverted.
+The machine had a load of 70, so all of this is weak.

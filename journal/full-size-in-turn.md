@@ -119,9 +119,9 @@ At 24 million, 0.09% of the writes ran into their two minutes, leaders resigned 
 |---|---|---|
 | Producers' packets | 3.25 of 3.85. Brokers can remove only their own ACK, 0.77, and only by answering within 40 ms. | Fewer connections: the denser placement, or a longer linger. |
 | The machines | The tunnel takes twice the data threads' time, and a bare round trip has a p99 of 550 ms. So a p99 of 300 ms cannot be shown here. | Machines whose kernel serves the network. |
-| The fence is one long turn | At least 85 ms for 40,000 partitions, and 1.1 s at the worst | Decide it ahead of the verdict, while the election runs. Not tried. |
+| The fence is one long turn | At least 85 ms for 40,000 partitions, and 1.1 s at the worst | [It is now 40% cheaper](cost-of-a-fence.md). |
 | The election needs every surviving voter | The third found the rack dark 0.5 to 0.9 s after the first, in four runs of five. | Let one voter's evidence free the others. Not tried. |
-| The return | Half of the partitions are back after about 7 s and 93% after 11, but a broker is whole only with its slowest link. [Jitter keeps windows small](bugs/catching-up-crawls-on-far-links.md). | Mend that first. |
+| The return | Half of the partitions are back after about 7 s and 93% after 11, but a broker is whole only with its slowest link. [Windows stayed small](bugs/catching-up-crawls-on-far-links.md). | That has since been mended. |
 
 **Wrong guesses.** The rehearsal promised a quarter to a half of the calm wait, and the machines gave two thirds. Its links all pass the same number of packets, and these machines do not, so their tail is made by the slow ones.
 We also expected cells to shorten the wait after the fence. From the agents' closing it was 3.6 and 5.4 s, against 0.5.0's 3.8.
