@@ -15,6 +15,8 @@ const LONGEST_QUEUE: Duration = Duration::from_millis(75);
 /// Where a round trip is longer than that, so is its jitter.
 const LONGEST_QUEUE_ON_A_LONG_LINE: Duration = Duration::from_millis(150);
 const LONGEST_QUEUE_IF_LOSING_GROUND: Duration = Duration::from_millis(750);
+/// A batch that takes more round trips than this has met a thin line, where live writes wait behind it.
+const TRIPS_OF_A_BATCH: u32 = 4;
 /// The best rate is remembered for one to two such periods.
 const ANSWERS_OF_A_PERIOD: u32 = 5;
 
@@ -28,10 +30,10 @@ pub struct Background {
 }
 
 impl Background {
-    fn longest_answer(self, quickest: Duration) -> Duration {
+    fn longest_answer(self, quickest: Duration, round_trip: Duration) -> Duration {
         let queue = if self.loses_ground { LONGEST_QUEUE_IF_LOSING_GROUND } else { LONGEST_QUEUE };
         let usual = self.usual_wait.min(LONGEST_QUEUE_IF_LOSING_GROUND);
-        (quickest + queue.max(quickest.min(LONGEST_QUEUE_ON_A_LONG_LINE)))
+        (quickest + queue.max(round_trip.min(LONGEST_QUEUE_ON_A_LONG_LINE)))
             .max(usual + LONGEST_QUEUE.max(usual / 2))
     }
 }
@@ -71,16 +73,17 @@ struct Quickest {
 }
 
 impl Quickest {
-    fn with(&mut self, piece: Piece, took: Duration) -> Duration {
+    /// Of such a piece, and of any.
+    fn with(&mut self, piece: Piece, took: Duration) -> (Duration, Duration) {
         let of_all = *self.of_all.insert(self.of_all.map_or(took, |it| it.min(took)));
         let was_alone = piece.flight == piece.size;
         self.of_large.take_if(|&mut (_, size)| was_alone && piece.size > 2 * size);
         match self.of_large.get_or_insert((took, piece.size)) {
             (quickest, size) if 2 * piece.size >= *size => {
                 *quickest = took.min(*quickest);
-                *quickest
+                ((*quickest).min(TRIPS_OF_A_BATCH * of_all), of_all)
             }
-            _ => of_all,
+            _ => (of_all, of_all),
         }
     }
 }
@@ -113,9 +116,11 @@ impl Window {
 
     pub fn confirm(&mut self, now: Moment, piece: Piece, most_growth: usize, background: Background) {
         let (took, size) = (now - piece.sent_at, piece.size);
-        let quickest = self.quickest.with(piece, took);
-        let (longest, rate) =
-            (background.longest_answer(quickest), piece.flight as f64 / took.as_secs_f64().max(1e-6));
+        let (quickest, round_trip) = self.quickest.with(piece, took);
+        let (longest, rate) = (
+            background.longest_answer(quickest, round_trip),
+            piece.flight as f64 / took.as_secs_f64().max(1e-6),
+        );
         if took > longest && self.growth >= 2 * self.used {
             // The pace has kept the flight small, and even that was too much.
             (self.growth, self.best_rate) = (self.used, BestRate::default());
