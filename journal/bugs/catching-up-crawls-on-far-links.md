@@ -11,7 +11,7 @@
 - A range that is smaller than a batch is empty, and those set the quickest answer. TCP took three round trips for each batch of 900 KB, so every one was late, and one was in flight at a time. Only a trace showed this.
 - Jitter made answers late too. And a burst of late answers cut the window to what was left in flight, which was next to nothing.
 
-**The fix** (`replication/src/catch_up/window.rs`). A large piece is compared with the quickest of its like. A line whose quickest answer takes over 75 ms may add as much again, up to 150 ms. A late answer leaves what the best recent rate delivers in half of that allowance, as in BBR.
+**The fix** (`replication/src/catch_up/window.rs`). A large piece is compared with the quickest of its like, up to four round trips. A line whose quickest answer takes over 75 ms may add as much again, up to 150 ms. A late answer leaves what the best recent rate delivers in half of that allowance, as in BBR.
 A transfer has one connection for each range in flight, and not four, since TCP starts slowly on one that has idled.
 
 **What failed.** The entry had blamed jitter and slow start, by reading. Mending only those left the case at 119 and 99 MB.
@@ -27,4 +27,5 @@ Seconds for 250 MB, in single runs of a debug build on crowded cores. The first 
 
 **The tests.** The case of this name, `an_empty_range_does_not_make_large_batches_look_late` and `and_one_whose_round_trips_wander`.
 
-**The cost.** On a far or slow link that it fills, catching up may add 150 ms to a write, where it added 75.
+**The cost** is on thin links. In `catching-up-buries-live-writes` the copy takes 34 s where it took 46, and the median write 321 ms where it took 114. **That is close to the case's limit of 368,** and we have not found which change does it.
+The table is from before the bound of four round trips, without which that case failed once, with 403 ms. With a stricter bound than today's, its first three rows were 26, 8 and 15 s, and that median still 337 ms.
