@@ -133,6 +133,7 @@ impl Replicas {
             }
         }
         cx.disk.store.limit_compaction(id, image.compactable_before(topic, id.index));
+        cx.disk.store.keep_uncommitted(id, partition.in_sync().count() == 2);
         if cx.log(id).label().is_none() {
             cx.disk.store.label(id, Label { uuid: topic.uuid, name: topic.name.clone() });
         }
@@ -140,7 +141,7 @@ impl Replicas {
             self.with_forgotten_skips.insert(id);
         }
         let begins_to_lead = partition.leader == Some(cx.me.id) && !self.roles.contains_key(&id);
-        if begins_to_lead && !may_lead(cx, id, partition) || !self.meet_tier(id, partition) {
+        if begins_to_lead && !may_lead(cx, id) || !self.meet_tier(id, partition) {
             return;
         }
         let cx = &mut self.cx;
