@@ -3,7 +3,7 @@
 Each has a file that tells how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. A bug's kind is (A) lost data, (B) a wrong answer,
 (C) a crash or hang, (D) a security hole, or (E) another broken promise. What is left of each is under [Known issues](../../docs/known-issues.md).
 
-## Fixed (956)
+## Fixed (957)
 
 - **Lost data:** [a-seed-outvotes-a-survivor](a-seed-outvotes-a-survivor.md), [abandoned-request](abandoned-request.md),
   [another-kafka-brokers-retention-empties-the-copy](another-kafka-brokers-retention-empties-the-copy.md),
@@ -570,12 +570,13 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [lists-fail-in-a-clean-restart](lists-fail-in-a-clean-restart.md), [locked-status-after-blackout](locked-status-after-blackout.md),
   [login-test-is-weaker](login-test-is-weaker.md), [lone-replica-hides-the-tail](lone-replica-hides-the-tail.md), [long-probation](long-probation.md),
   [long-silent-voter-cannot-stand-in](long-silent-voter-cannot-stand-in.md), [long-tail-is-not-calm](long-tail-is-not-calm.md),
-  [long-visits-in-a-row](long-visits-in-a-row.md), [mended-damage-goes-untold](mended-damage-goes-untold.md),
-  [mended-damage-is-not-shown](mended-damage-is-not-shown.md), [mirrored-gap-outdates-a-copy](mirrored-gap-outdates-a-copy.md),
-  [mirrored-producer-ids-collide](mirrored-producer-ids-collide.md), [missed-raise-refuses-transactions](missed-raise-refuses-transactions.md),
-  [monitor-makes-a-promotion-refuse](monitor-makes-a-promotion-refuse.md), [monitor-rewinds-a-transactional-member](monitor-rewinds-a-transactional-member.md),
-  [move-ends-below-minimum](move-ends-below-minimum.md), [narrow-link-is-found-late](narrow-link-is-found-late.md),
-  [needed-follower-yet-healthy](needed-follower-yet-healthy.md), [needless-hang-ups](needless-hang-ups.md), [never-catches-up](never-catches-up.md),
+  [long-visits-in-a-row](long-visits-in-a-row.md), [maintenance-stops-a-mirror-that-does-not-need-it](maintenance-stops-a-mirror-that-does-not-need-it.md),
+  [mended-damage-goes-untold](mended-damage-goes-untold.md), [mended-damage-is-not-shown](mended-damage-is-not-shown.md),
+  [mirrored-gap-outdates-a-copy](mirrored-gap-outdates-a-copy.md), [mirrored-producer-ids-collide](mirrored-producer-ids-collide.md),
+  [missed-raise-refuses-transactions](missed-raise-refuses-transactions.md), [monitor-makes-a-promotion-refuse](monitor-makes-a-promotion-refuse.md),
+  [monitor-rewinds-a-transactional-member](monitor-rewinds-a-transactional-member.md), [move-ends-below-minimum](move-ends-below-minimum.md),
+  [narrow-link-is-found-late](narrow-link-is-found-late.md), [needed-follower-yet-healthy](needed-follower-yet-healthy.md),
+  [needless-hang-ups](needless-hang-ups.md), [never-catches-up](never-catches-up.md),
   [new-connections-are-refused-after-a-fence](new-connections-are-refused-after-a-fence.md), [newcomer-is-taken-for-a-copy](newcomer-is-taken-for-a-copy.md),
   [object-alarm-outlasts-short-epochs](object-alarm-outlasts-short-epochs.md), [old-binary-opens-a-raised-folder](old-binary-opens-a-raised-folder.md),
   [old-handshake-cannot-log-in](old-handshake-cannot-log-in.md), [older-object-keeps-records-before-its-base](older-object-keeps-records-before-its-base.md),
