@@ -225,6 +225,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [connection-owner](connection-owner.md): one close, one profile of the client, and one table of delayed requests.
 - [test-pool](test-pool.md): one build and one pool for all tests, admitted by the cores that they declare.
 - [second-reading-of-the-older-lists-fixes](second-reading-of-the-older-lists-fixes.md): which replaced tests were as strict, and four proofs that a bug cannot be mended.
+- [checks-of-the-older-lists-fixes](checks-of-the-older-lists-fixes.md): what six independent checks found, what held, and their leads.
 - [cases-that-failed-now-and-then](cases-that-failed-now-and-then.md): each had a race of its own, and none was starved.
 - [steady-tests](steady-tests.md): why tests failed now and then, and every run of the whole suite since.
 - [cost-of-the-fixes](cost-of-the-fixes.md): a rack's loss before and after the round of bug fixes.
