@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use shoal_base::{BrokerId, Offset, PartitionId};
+use shoal_metadata::Image;
 use shoal_storage::Log;
 
 use crate::promise::broken;
@@ -37,7 +38,10 @@ impl World {
                 let waited = self.now - write.since.max(process.data_thread.resumed_at);
                 let is_excused = || {
                     waited.saturating_sub(AFTER_ITS_TIMEOUT) <= write.timeout
-                        && write.partitions.iter().any(|&id| self.makes_progress(id))
+                        && write
+                            .partitions
+                            .iter()
+                            .any(|&id| self.makes_progress(id) && !self.is_deposed(broker, id))
                 };
                 if waited > ANSWER_WITHIN && !is_excused() {
                     broken!(Refusal, "broker {broker} has kept a write waiting for {waited:?}");
@@ -48,6 +52,13 @@ impl World {
 
     fn log_at(&self, broker: BrokerId, id: PartitionId) -> Option<&Log> {
         self.process(broker)?.data.replicas().log(id)
+    }
+
+    /// Its successor's progress does nothing for its writes. A gateway, which knows that it does not lead, passes them on.
+    fn is_deposed(&self, broker: BrokerId, id: PartitionId) -> bool {
+        let leads_in = |image: &Image| image.partition(id).is_some_and(|it| it.leader == Some(broker));
+        self.process(broker).is_some_and(|it| leads_in(it.data.replicas().image()))
+            && !leads_in(&self.checks.order.newest)
     }
 
     fn makes_progress(&self, id: PartitionId) -> bool {
