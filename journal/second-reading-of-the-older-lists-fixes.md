@@ -16,7 +16,7 @@ A fault test may be replaced only if it is wrong, and only by one as strict. Thi
 | `kafkajs_commits_with_a_new_connections_first_request_…` | Partly: KafkaJS does greet a seed. | A broker that sees it at another address does not know of that. The new test of a client without a handshake allows a repeat of each step. | Also run it without the greeting, if need be as an expected failure. |
 | `deletes_again` (`crates/api/tests/api/late_changes.rs`) * | No | Its tests now run only on an upgraded cluster. | Run both versions. |
 
-**Since this reading,** their authors have made these changes, except to `check_answers`, and to `other-clients-wait`, whose regression is open. KafkaJS without its greeting is tried only below version 13.
+**Since this reading,** their authors have made these changes, except to `other-clients-wait`, whose regression is open. `check_answers` still excuses a broker that knows that it does not lead, since a gateway is one. KafkaJS without its greeting is tried only below version 13.
 Nobody else has read them again, nor five later ones: the cases of a static leader's restart, of the eleventh epoch and of KafkaJS without a controller, the test of thinning producers, and the differential test's new epoch.
 
 ## As strict, or stricter

@@ -243,7 +243,13 @@ impl Addresses {
         // A broker whose fixed address this is may have registered since the claim, which takes a moment to lapse.
         let contested = self.own.filter(|&ip| !is_owner && image.rival_for(ip, self.me.0).is_some());
         for (ip, on_record) in image.floating_ips() {
-            if on_record.holder == Some(self.me) || on_record.former_run_of(self.me.0).is_some() {
+            // Only an old image may tell of what an earlier run has added, if that was put back to a snapshot.
+            let was_held_here =
+                on_record.holder.is_some_and(|(id, _)| id == self.me.0) && Some(ip) != self.own;
+            if was_held_here
+                || on_record.holder == Some(self.me)
+                || on_record.former_run_of(self.me.0).is_some()
+            {
                 self.addresses.entry(ip).or_insert_with(|| Address::new(now, Goal::Remove));
             }
         }

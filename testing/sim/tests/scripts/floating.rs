@@ -470,3 +470,24 @@ fn a_voter_that_takes_over_answers_the_address_holder_of_its_address_before_the_
         sim.expect(secs(5), "it registers", || sim.belief_of(owner).is_trusted).await;
     });
 }
+
+/// `journal/bugs/reverted-machine-keeps-a-floating-address.md`
+#[test]
+fn a_holder_that_is_put_back_to_a_snapshot_gives_the_address_up_again() {
+    script(floating(3, Floating::Hook), async |sim| {
+        let (partition, mut producer) = written(sim, "t", &voters::<3>(sim).await).await;
+        let (owner, holder) = bequeath(sim).await;
+        sim.create_partition("later", &sim.all_but(&[owner])).await;
+        sim.sleep(secs(2)).await;
+        let snapshot = sim.copy_disks(holder);
+        sim.start(owner);
+        sim.expect_addresses_in_place().await;
+        sim.expect(FAILOVER, "all are in sync", || sim.state_of(&partition).unwrap().in_sync().count() == 3)
+            .await;
+        producer.write().await;
+        sim.sleep(secs(5)).await;
+        sim.revert(&snapshot);
+        sim.sleep(secs(1)).await;
+        sim.expect_addresses_in_place().await;
+    });
+}
