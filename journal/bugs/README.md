@@ -3,7 +3,7 @@
 Each has a file that tells how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. A bug's kind is (A) lost data, (B) a wrong answer,
 (C) a crash or hang, (D) a security hole, or (E) another broken promise. What is left of each is under [Known issues](../../docs/known-issues.md).
 
-## Fixed (955)
+## Fixed (958)
 
 - **Lost data:** [a-seed-outvotes-a-survivor](a-seed-outvotes-a-survivor.md), [abandoned-request](abandoned-request.md),
   [another-kafka-brokers-retention-empties-the-copy](another-kafka-brokers-retention-empties-the-copy.md),
@@ -224,7 +224,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [empty-last-batch](empty-last-batch.md), [epoch-ends-too-early](epoch-ends-too-early.md), [evicted-retry-stored-twice](evicted-retry-stored-twice.md),
   [eviction-without-evicting](eviction-without-evicting.md), [expired-records-return](expired-records-return.md),
   [export-during-a-drain-raises-replication-factors](export-during-a-drain-raises-replication-factors.md), [false-loss-alarms](false-loss-alarms.md),
-  [false-truncation](false-truncation.md), [first-copy-of-a-compacted-topic-tears-a-transaction](first-copy-of-a-compacted-topic-tears-a-transaction.md),
+  [false-truncation](false-truncation.md), [first-backup-after-a-drill-passes-for-whole](first-backup-after-a-drill-passes-for-whole.md),
+  [first-copy-of-a-compacted-topic-tears-a-transaction](first-copy-of-a-compacted-topic-tears-a-transaction.md),
   [first-cut-comes-before-an-old-copy-is-compared](first-cut-comes-before-an-old-copy-is-compared.md),
   [first-transaction-stops-a-far-standby](first-transaction-stops-a-far-standby.md),
   [first-write-is-judged-by-an-unchecked-clock](first-write-is-judged-by-an-unchecked-clock.md), [floor-in-a-gap](floor-in-a-gap.md),
@@ -272,13 +273,15 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [mirror-joins-two-histories-of-a-compacted-topic](mirror-joins-two-histories-of-a-compacted-topic.md),
   [mirror-status-overlooks-a-source-that-has-regrown](mirror-status-overlooks-a-source-that-has-regrown.md),
   [mirror-status-shows-no-lag-where-the-mirror-has-stopped](mirror-status-shows-no-lag-where-the-mirror-has-stopped.md),
-  [mirror-vouches-for-what-a-rollback-has-taken](mirror-vouches-for-what-a-rollback-has-taken.md), [moves-keep-old-records](moves-keep-old-records.md),
+  [mirror-vouches-for-what-a-rollback-has-taken](mirror-vouches-for-what-a-rollback-has-taken.md),
+  [move-that-names-a-drills-topic-passes-over-it](move-that-names-a-drills-topic-passes-over-it.md), [moves-keep-old-records](moves-keep-old-records.md),
   [moving-group-repeats-beside-a-deleted-topic](moving-group-repeats-beside-a-deleted-topic.md), [named-sarama-stores-twice](named-sarama-stores-twice.md),
   [new-coordinator-calls-an-open-transaction-committed](new-coordinator-calls-an-open-transaction-committed.md),
   [new-coordinator-lets-an-aborted-write-in](new-coordinator-lets-an-aborted-write-in.md), [new-disk-false-alarm](new-disk-false-alarm.md),
   [new-epoch-stores-twice](new-epoch-stores-twice.md),
   [new-term-forgets-the-connection-that-kafkajs-has-left](new-term-forgets-the-connection-that-kafkajs-has-left.md),
   [new-topic-inherits-forgotten-offsets](new-topic-inherits-forgotten-offsets.md),
+  [next-standby-keeps-the-records-of-a-drill](next-standby-keeps-the-records-of-a-drill.md),
   [no-alert-fires-when-every-pod-is-gone](no-alert-fires-when-every-pod-is-gone.md), [no-such-group](no-such-group.md),
   [offset-of-old-topic](offset-of-old-topic.md), [old-disk-forgets-its-promise](old-disk-forgets-its-promise.md),
   [old-folder-restamped](old-folder-restamped.md), [old-leader-reorders-kafka-python](old-leader-reorders-kafka-python.md),
@@ -675,16 +678,13 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [refused-voter-cannot-stand-in](refused-voter-cannot-stand-in.md), [two-of-three-return-in-vain](two-of-three-return-in-vain.md),
   [wiped-plus-dead-stops](wiped-plus-dead-stops.md).
 
-## There was no time for these (32)
+## There was no time for these (29)
 
 - **Lost data:** [clone-with-its-memory-is-the-original](clone-with-its-memory-is-the-original.md),
   [last-delivery-follows-a-lost-lock](last-delivery-follows-a-lost-lock.md), [reverted-machine-stays-trusted](reverted-machine-stays-trusted.md),
   [rollback-unseen](rollback-unseen.md), [store-on-record-is-removed-all-the-same](store-on-record-is-removed-all-the-same.md),
   [unseen-damage-is-a-second-disk](unseen-damage-is-a-second-disk.md), [voters-go-back-beside-one-dead-machine](voters-go-back-beside-one-dead-machine.md).
-- **Wrong answers:** [first-backup-after-a-drill-passes-for-whole](first-backup-after-a-drill-passes-for-whole.md),
-  [history-lost-before-version-12](history-lost-before-version-12.md),
-  [move-that-names-a-drills-topic-passes-over-it](move-that-names-a-drills-topic-passes-over-it.md),
-  [next-standby-keeps-the-records-of-a-drill](next-standby-keeps-the-records-of-a-drill.md).
+- **Wrong answers:** [history-lost-before-version-12](history-lost-before-version-12.md).
 - **Crashes and hangs:** [broker-exits-for-lost-decisions](broker-exits-for-lost-decisions.md),
   [cut-off-leader-with-a-longer-log-is-elected-again](cut-off-leader-with-a-longer-log-is-elected-again.md),
   [dead-bystander-ends-a-transactional-kafkajs](dead-bystander-ends-a-transactional-kafkajs.md), [leader-must-compact-first](leader-must-compact-first.md),

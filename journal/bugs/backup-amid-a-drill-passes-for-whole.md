@@ -14,7 +14,7 @@ It broke M4, M5, M6, Q30 and Q40. 0.5.0 has it too.
 A forced promotion at the standby names such a topic, and does not count it. Neither a backup nor the next standby carries that on.
 
 **The fix.** `standing_verdict` objects to a chosen topic that was promoted by force, and was no takeover, beside chosen ones of its source that are still mirrored. So such a backup is not whole, and the next standby takes no cut.
-Once that topic is deleted, a backup that lacks it is not whole either, until the mirror has copied it again or has taken a cut since a backup first lacked it (`heed_drill`).
+Once that topic is deleted, a backup that lacks it is not whole either, until the mirror [has had its turn](first-backup-after-a-drill-passes-for-whole.md).
 
 **The tests.** `no_backup_or_further_standby_vouches_for_the_topic_of_a_drill`, the case of this name, `next-standby-vouches-for-the-topic-of-a-drill` and `backup-after-a-drill-prunes-the-last-copy-of-its-topic`.
 

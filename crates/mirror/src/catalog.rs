@@ -10,6 +10,7 @@ use shoal_metadata::{Alarm, Closure, CutScope, Promotions};
 use shoal_status::MirroredTopic;
 use uuid::Uuid;
 
+use crate::cluster::Relayed;
 use crate::ends::{Key, Name};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -29,6 +30,9 @@ pub struct Catalog {
     /// Likewise, of its topics that are not simply open. Kafka tells none.
     #[serde(skip)]
     pub closures: BTreeMap<Uuid, Closure>,
+    /// Likewise, of its topics that are copies, or have been.
+    #[serde(skip)]
+    pub(crate) relayed: BTreeMap<Uuid, Relayed>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -58,6 +58,8 @@ impl Mirror {
     pub(crate) async fn look(&mut self) -> Result<(Catalog, Plan)> {
         let Options { selection, with_access, .. } = &self.planner.options;
         let mut catalog = self.source.standing_catalog(selection, *with_access).await?;
+        // After the epochs, so that those of a topic that is still mirrored are from before any promotion.
+        catalog.relayed = self.source.relayed(selection).await?;
         let own =
             self.target.needed("ask for its id", self.target.client.metadata(Some(&[])).await)?.cluster_id;
         ensure!(own.as_deref() != Some(&catalog.cluster), "--from and --bootstrap name the same cluster");

@@ -22,21 +22,17 @@ impl Store {
         report: &mut impl FnMut(News),
     ) -> Result<()> {
         manifest.has_alarm = alarm != Alarm::None;
-        let mut names = if manifest.has_alarm { self.names().await? } else { return Ok(()) };
-        report(News::Warning(KEEPS_ALL.into()));
-        while let Some(name) = names.pop().filter(|_| !full) {
-            let Some(earlier) = self.read_if_kept(&name).await?.filter(|it| !it.may_be_torn) else {
-                continue;
-            };
-            let lost = manifest.lost_commit(&earlier);
-            let lost =
-                lost.or_else(|| manifest.changed_decision(&earlier).filter(|_| alarm == Alarm::Decisions));
-            manifest.may_be_torn |= lost.is_some();
-            manifest.flaws.extend(lost.map(|it| {
-                format!("its cluster has a loss alarm, and may have lost {it}, which backup {name} has")
-            }));
-            break;
+        if !manifest.has_alarm {
+            return Ok(());
         }
+        report(News::Warning(KEEPS_ALL.into()));
+        let Some(earlier) = (if full { None } else { self.last_whole().await? }) else { return Ok(()) };
+        let lost = manifest.lost_commit(&earlier);
+        let lost = lost.or_else(|| manifest.changed_decision(&earlier).filter(|_| alarm == Alarm::Decisions));
+        manifest.may_be_torn |= lost.is_some();
+        manifest.flaws.extend(lost.map(|it| {
+            format!("its cluster has a loss alarm, and may have lost {it}, which backup {} has", earlier.name)
+        }));
         Ok(())
     }
 }

@@ -58,10 +58,6 @@ pub struct Manifest {
     /// For each name or prefix of `--topics` that no topic has any more, one that an earlier backup had.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub deleted: BTreeSet<String>,
-    /// Of a standby's backup that lacks an earlier one's topic after a drill: when a backup first lacked it. Only a later cut
-    /// shows that the mirror would not have copied it again.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub lacking_since_unix_ms: Option<i64>,
     /// By topic, and in the order of the partitions.
     pub logs: BTreeMap<String, Vec<Log>>,
 }

@@ -98,6 +98,15 @@ impl Store {
         Ok(summaries)
     }
 
+    async fn last_whole(&self) -> Result<Option<Manifest>> {
+        for name in self.names().await?.iter().rev() {
+            if let Some(manifest) = self.read_if_kept(name).await?.filter(|it| !it.may_be_torn) {
+                return Ok(Some(manifest));
+            }
+        }
+        Ok(None)
+    }
+
     /// Unless it is to be `full`, it copies only what the last backup lacks.
     pub async fn back_up(
         &self,
@@ -184,7 +193,6 @@ impl Store {
         };
         let last = last.unwrap_or_default();
         let earlier_topics = Vec::from_iter(last.logs.keys().chain(manifest.catalog.topics.keys()).cloned());
-        let lacking_since = last.lacking_since_unix_ms;
         let last = if full { Manifest::default() } else { last };
         source.check_topics(&earlier_topics, &manifest).await.context("no backup was made")?;
         source.check_gone_topics(&last, &manifest).await.context("no backup was made")?;
@@ -208,8 +216,7 @@ impl Store {
         let deleted = lacking.filter_map(|name| ever_named.iter().find(|it| CutScope::fits(name, it)));
         manifest.deleted = deleted.cloned().collect();
         manifest.uncopied = source.uncopied_groups_if_told().await;
-        standby::heed_drill(&source, &options.selection, &earlier_topics, lacking_since, &mut manifest)
-            .await?;
+        self.heed_drill(&source, &mut manifest, full).await.context("no backup was made")?;
         // A recovery raises its alarm in the decision by which it loses anything, so this is read last.
         let alarm = source.alarm().await.context("no backup was made")?;
         self.heed_alarm(alarm, &mut manifest, full, &mut report).await.context("no backup was made")?;

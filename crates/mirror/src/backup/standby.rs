@@ -10,14 +10,15 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail};
 use shoal_base::Offset;
-use shoal_cuts::Verdict;
+use shoal_cuts::{Objection, Verdict};
 use shoal_metadata::{Bound, CutHead};
 use uuid::Uuid;
 
+use super::Store;
 use super::manifest::Manifest;
 use super::records::Records;
 use crate::catalog::Selection;
-use crate::cluster::{Cluster, Mirrored, Staged, objections};
+use crate::cluster::{Cluster, LACKS_A_TOPIC, Mirrored, Staged, drilled_in_words, objections};
 use crate::ends::{Key, Source};
 use crate::flow::{Deletions, Flow, Progress};
 
@@ -38,11 +39,10 @@ impl Standby {
         let Some(first) = all.iter().find(|it| !it.mirror.is_promoted && selection.has(&it.name)) else {
             return Ok(Self::default());
         };
-        let mirrored =
-            source.mirrored().await.with_context(|| format!("topic {} is mirrored", first.name))?;
+        let (mirrored, verdict) =
+            source.standing(selection).await.with_context(|| format!("topic {} is mirrored", first.name))?;
         let (topics, cuts): (Vec<_>, _) =
             mirrored.unpromoted(selection).map(|it| (it.id, mirrored.of(it).cut)).unzip();
-        let verdict = mirrored.standing_verdict(selection);
         if verdict.unix_ms.is_none() && !topics.is_empty() {
             bail!(
                 "this cluster is a standby, where {}. Let its mirror catch up, or promote it",
@@ -89,25 +89,36 @@ impl Standby {
     }
 }
 
-/// The deletion of a drill's topic is none of the source's. A backup without it is not whole until the mirror has had its turn,
-/// or it would take the place of the last one with that topic. The last backup had the `earlier` topics, or had lacked one since then.
-pub(super) async fn heed_drill(
-    source: &Cluster,
-    selection: &Selection,
-    earlier: &[String],
-    lacking_since: Option<i64>,
-    manifest: &mut Manifest,
-) -> Result<()> {
-    const FLAW: &str = "it lacks the deleted topic of a drill, which the mirror has not copied again";
-    let lacks_any = earlier.iter().any(|it| !manifest.catalog.topics.contains_key(it));
-    let since = lacking_since.max(lacks_any.then_some(manifest.began_unix_ms));
-    if manifest.cut_unix_ms.is_some_and(|cut| Some(cut) < since)
-        && source.mirrored().await?.lacks_a_drilled_topic(selection)
-    {
-        (manifest.lacking_since_unix_ms, manifest.may_be_torn) = (since, true);
-        manifest.flaws.push(FLAW.into());
+impl Store {
+    /// A backup that chooses no mirrored topic claims nothing of a source. But it must not take the place of one that does,
+    /// only because a drill has promoted or deleted its topics.
+    pub(super) async fn heed_drill(
+        &self,
+        source: &Cluster,
+        manifest: &mut Manifest,
+        full: bool,
+    ) -> Result<()> {
+        if manifest.cut_unix_ms.is_some()
+            || source.mirrors_if_any().await?.iter().all(|it| it.mirror.is_promoted)
+        {
+            return Ok(());
+        }
+        let last = self.last_whole().await.or_else(|error| if full { Ok(None) } else { Err(error) })?;
+        let last = last.filter(|it| it.cut_unix_ms.is_some());
+        let (Some(last), all) = (last, Selection::default()) else { return Ok(()) };
+        let (mirrored, verdict) = source.standing(&all).await?;
+        let (had, has) = (|name| last.logs.contains_key(name), |name| manifest.logs.contains_key(name));
+        let drilled = mirrored.drilled(&all).filter(|it| had(&it.name)).map(|it| drilled_in_words(&it.name));
+        let may_return = verdict.objections.contains(&Objection::Flaw(LACKS_A_TOPIC.into()));
+        let lacking =
+            last.logs.keys().filter(|&it| !has(it) && (may_return || mirrored.topics.contains_key(it)));
+        let flaws = Vec::from_iter(
+            drilled.chain(lacking.map(|it| format!("{it} may have been deleted for a drill"))),
+        );
+        manifest.may_be_torn |= !flaws.is_empty();
+        manifest.flaws.extend(flaws.iter().map(|it| format!("its cluster is a standby, where {it}")));
+        Ok(())
     }
-    Ok(())
 }
 
 /// A cut names no bound for the markers of a first copy, and covers them all the same.

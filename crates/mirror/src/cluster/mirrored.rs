@@ -26,6 +26,11 @@ pub(crate) struct Mirrored {
 }
 
 impl Mirrored {
+    pub(super) fn new(topics: BTreeMap<String, MirroredTopic>, mut view: CopiesView) -> Self {
+        topics.values().for_each(|copy| _ = view.topics.entry(copy.id).or_default());
+        Self { topics, view, elders: OnceLock::new() }
+    }
+
     pub fn of(&self, copy: &MirroredTopic) -> &CopyView {
         &self.view.topics[&copy.id]
     }
@@ -104,39 +109,12 @@ impl Mirrored {
         self.verdict_of_choice(self.promoted_together(selection).0, selection)
     }
 
-    /// What a backup or a mirror of the chosen topics may claim of their source.
-    pub fn standing_verdict(&self, selection: &Selection) -> Verdict {
+    /// What a backup or a mirror may claim of the chosen topics that exist. [`Cluster::standing`] heeds the deleted ones too.
+    pub(super) fn standing_verdict(&self, selection: &Selection) -> Verdict {
         let mut verdict = self.verdict_of_choice(self.unpromoted(selection).collect(), selection);
         let drilled = self.drilled(selection).filter(|it| !self.is_called_off(it));
         verdict.objections.extend(drilled.map(|it| Objection::Flaw(drilled_in_words(&it.name))));
         verdict
-    }
-
-    /// The chosen topics that were promoted by force, and were no takeover, beside chosen ones of their source that are still mirrored.
-    pub fn drilled<'a>(&'a self, selection: &'a Selection) -> impl Iterator<Item = &'a MirroredTopic> {
-        let followed = self.followed_clusters(selection);
-        self.topics.values().filter(move |it| {
-            (it.mirror.is_promoted && self.of(it).is_sealed && selection.has(&it.name))
-                && followed.contains(Mirror::cluster_in(&it.mirror.source))
-                && self.view.moves.get(&it.mirror.source) != Some(&Move::TakenOver)
-        })
-    }
-
-    /// Whether the topic of such a drill has been deleted, and has no copy again.
-    pub fn lacks_a_drilled_topic(&self, selection: &Selection) -> bool {
-        let (followed, copied) = (
-            self.followed_clusters(selection),
-            BTreeSet::from_iter(self.topics.values().map(|it| &it.mirror.source)),
-        );
-        self.view.moves.iter().any(|(source, &it)| {
-            it == Move::DeletedAfterForce
-                && followed.contains(Mirror::cluster_in(source))
-                && !copied.contains(source)
-        })
-    }
-
-    fn followed_clusters<'a>(&'a self, selection: &'a Selection) -> BTreeSet<&'a str> {
-        self.unpromoted(selection).map(|it| Mirror::cluster_in(&it.mirror.source)).collect()
     }
 
     /// A chosen topic whose move was called off lacks what its source has taken since, whatever the cuts of the `copies` say.
@@ -160,7 +138,7 @@ pub(crate) fn called_off(name: &str) -> String {
     )
 }
 
-fn drilled_in_words(name: &str) -> String {
+pub(crate) fn drilled_in_words(name: &str) -> String {
     format!(
         "{name} was promoted by force, so it gets none of the source's new records: delete it here to have it copied again, or leave it out with --exclude"
     )
@@ -175,9 +153,8 @@ impl Cluster {
     /// It fails below cluster version 12.
     pub(crate) async fn mirrored(&self) -> Result<Mirrored> {
         // In this order a topic that is listed as mirrored was so when its cut was read.
-        let (mut view, topics) = (self.copies().await?, self.mirrors().await?);
-        topics.values().for_each(|copy| _ = view.topics.entry(copy.id).or_default());
-        Ok(Mirrored { topics, view, elders: OnceLock::new() })
+        let view = self.copies().await?;
+        Ok(Mirrored::new(self.mirrors().await?, view))
     }
 
     /// Of a source. Kafka has none.
@@ -216,8 +193,7 @@ impl Cluster {
         if mirrors.iter().all(|it| it.mirror.is_promoted || !selection.has(&it.name)) {
             return Ok(Upstream { alarm, ..Upstream::default() });
         }
-        let mirrored = self.mirrored().await.context("the source is a standby")?;
-        let verdict = mirrored.standing_verdict(selection);
+        let (mirrored, verdict) = self.standing(selection).await.context("the source is a standby")?;
         if !verdict.objections.is_empty() {
             bail!("the source is a standby, where {}", objections(&verdict));
         }
@@ -306,10 +282,6 @@ mod tests {
         }
         mirrored.view.moves.insert("far/u".into(), Move::TakenOver);
         assert_eq!(mirrored.standing_verdict(&all).objections, []);
-        mirrored.view.moves.insert("far/u".into(), Move::DeletedAfterForce);
-        assert!(!mirrored.lacks_a_drilled_topic(&all));
-        mirrored.topics.remove("u");
-        assert!(mirrored.lacks_a_drilled_topic(&all));
     }
 
     /// `journal/bugs/reopened-topic-passes-for-copied.md`

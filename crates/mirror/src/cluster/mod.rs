@@ -2,6 +2,7 @@
 
 mod access;
 mod cuts;
+mod drills;
 mod groups;
 mod informed;
 mod inherited;
@@ -19,7 +20,7 @@ mod writing;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, RwLock};
+use std::sync::{Arc, Mutex, RwLock};
 use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
@@ -32,7 +33,8 @@ use uuid::Uuid;
 use crate::ends::{Key, Outcome};
 
 pub(crate) use self::cuts::Arrived;
-pub(crate) use self::mirrored::{Mirrored, called_off, objections};
+pub(crate) use self::drills::{LACKS_A_TOPIC, Relayed};
+pub(crate) use self::mirrored::{Mirrored, called_off, drilled_in_words, objections};
 pub(crate) use self::staged::Staged;
 pub(crate) use self::transactions::Coordinators;
 
@@ -48,6 +50,7 @@ pub struct Cluster {
     brokers: RwLock<Vec<BrokerId>>,
     /// Of Kafka's brokers, as each has last told them.
     defaults: RwLock<BTreeMap<BrokerId, inherited::Defaults>>,
+    absences: Mutex<drills::Absences>,
 }
 
 struct Routes {
@@ -100,8 +103,17 @@ impl Cluster {
     }
 
     fn with(client: Client, role: &'static str, held: Option<terms::Held>) -> Arc<Self> {
-        let (routes, brokers, defaults) = Default::default();
-        Arc::new(Self { client, role, held, routes, round_trip_us: u64::MAX.into(), brokers, defaults })
+        let (routes, brokers, defaults, absences) = Default::default();
+        Arc::new(Self {
+            client,
+            role,
+            held,
+            routes,
+            round_trip_us: u64::MAX.into(),
+            brokers,
+            defaults,
+            absences,
+        })
     }
 
     pub(crate) fn role(&self) -> &str {

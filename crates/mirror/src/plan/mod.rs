@@ -152,6 +152,17 @@ impl Plan {
         keys.collect()
     }
 
+    /// For the source's topics that are copies or have been, the first epoch of the batches that may be a drill's.
+    pub fn barred_epochs(&self) -> impl Iterator<Item = (Uuid, Option<LeaderEpoch>)> {
+        self.copies.values().filter_map(|(topic, copy)| {
+            let cut_unix_ms = self.target.of(copy).done.map(|it| it.unix_ms);
+            Some((
+                topic.id,
+                self.catalog.relayed.get(&topic.id)?.barred_epoch(LeaderEpoch(topic.epoch), cut_unix_ms),
+            ))
+        })
+    }
+
     /// The copies whose topics are gone from the source.
     pub fn orphans(&self) -> impl Iterator<Item = &MirroredTopic> {
         self.orphans.iter().map(|(copy, _)| copy)
@@ -236,8 +247,11 @@ impl Planner {
                         );
                     }
                     plan.preview.promoted_topics += usize::from(copy.mirror.is_promoted);
+                    let cut_unix_ms = plan.target.of(&copy).done.map(|it| it.unix_ms);
+                    let has_left = source.relayed.get(&topic.id).is_some_and(|it| it.has_left(cut_unix_ms));
+                    let is_outdated = has_left && !copy.mirror.is_promoted;
                     plan.copies.insert(name.clone(), (topic.clone(), copy));
-                    None
+                    is_outdated.then_some("has been promoted by force at the source, as in a drill")
                 }
                 Some(copy) if is_of_source(&copy) => Some("is the copy of an earlier topic of that name"),
                 Some(_) => Some("is the copy of another cluster's"),

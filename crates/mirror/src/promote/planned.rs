@@ -51,7 +51,7 @@ impl Mirror {
         );
         plan.preview.refuse_obstacles()?;
         self.source.upstream(&self.planner.options.selection).await.context("nothing was promoted")?;
-        let unfollowed = self.unfollowed(&plan);
+        let unfollowed = unfollowed(&plan);
         self.check_nothing_left_behind(&unfollowed).await.context("nothing was promoted")?;
         self.source
             .uncopied()
@@ -73,13 +73,6 @@ impl Mirror {
         self.check_unchanged(&plan, rest, warn).await?;
         self.check_nothing_left_behind(&unfollowed).await.context("the other topics are promoted")?;
         Ok(plan.copies.keys().chain(plan.orphans().map(|it| &it.name)).cloned().collect())
-    }
-
-    /// The partitions that were promoted earlier, and whose home is still the source: those of a drill, or of a move that was called off.
-    fn unfollowed(&self, plan: &Plan) -> Vec<Key> {
-        let drilled = plan.target.drilled(&self.planner.options.selection).map(|it| &it.name);
-        let names = BTreeSet::from_iter(drilled.chain(&plan.moves.called_off));
-        plan.keys(|_, copy| names.contains(&copy.name))
     }
 
     async fn check_nothing_left_behind(&self, keys: &[Key]) -> Result<()> {
@@ -297,6 +290,12 @@ impl Mirror {
     }
 }
 
+/// The partitions that were promoted earlier, and whose home may still be the source: those of a drill, or of a move that was called off.
+fn unfollowed(plan: &Plan) -> Vec<Key> {
+    let called_off = BTreeSet::from_iter(&plan.moves.called_off);
+    plan.keys(|_, copy| plan.target.may_be_drilled(copy) || called_off.contains(&copy.name))
+}
+
 /// Any group with a commit in these partitions that it did not have `earlier`.
 fn has_committed(groups: &Groups, earlier: &Groups, keys: &[Key]) -> Option<String> {
     let earlier = commits::wanted(earlier, &Groups::new(), &without_ends(keys));
@@ -321,4 +320,25 @@ fn still_reading<'a>(groups: &'a Groups, starts: &Ends, ends: &Ends) -> Option<&
         })
     };
     groups.iter().find(|(_, group)| group.has_members && is_behind(group)).map(|(name, _)| name)
+}
+
+#[cfg(test)]
+mod tests {
+    use shoal_metadata::Move;
+
+    use super::*;
+    use crate::catalog::Topic;
+    use crate::cluster::Mirrored;
+
+    /// `journal/bugs/move-that-names-a-drills-topic-passes-over-it.md`
+    #[test]
+    fn a_move_compares_the_topic_of_a_drill_although_it_chooses_no_other() {
+        let mut plan = Plan::default();
+        plan.target = Mirrored::with(&[("u", true)], 5);
+        let topic = Topic { partitions: 2, ..Topic::default() };
+        plan.copies.insert("u".into(), (topic, plan.target.topics["u"].clone()));
+        assert_eq!(unfollowed(&plan).len(), 2);
+        plan.target.view.moves.insert("far/u".into(), Move::TakenOver);
+        assert!(unfollowed(&plan).is_empty());
+    }
 }

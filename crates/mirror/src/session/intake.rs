@@ -4,10 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use anyhow::Result;
-use shoal_base::Offset;
+use shoal_base::{LeaderEpoch, Offset, Skip};
 use shoal_cuts::{Entry, Place, Route, Tails, Writer};
 use shoal_metadata::Fact;
 use tokio::sync::Notify;
+use uuid::Uuid;
 
 use crate::cluster::Staged;
 use crate::ends::{
@@ -17,12 +18,15 @@ use crate::ends::{
 pub(crate) const MADE_UP: &str =
     "has a tombstone that was made up since the last cut, so a transaction may be here in part";
 const GONE: &str = "its copy has been deleted or promoted";
+const OF_A_DRILL: &str = "the source is a standby, and may have taken these records in a drill";
 pub(crate) const LOST: &str =
     "the copy has lost records that its stage does not have: delete the copy, and mirror the topic again";
 
 pub(crate) struct Intake {
     pub staged: Staged,
     writer: Mutex<Writer>,
+    /// As the [plans](crate::plan::Plan::barred_epochs) have told them. The deletion of a drill's topic lifts none.
+    barred_epochs: Mutex<BTreeMap<Uuid, Option<LeaderEpoch>>>,
     /// A stage has more for its copy.
     pub has_more: Notify,
     /// The partitions with a made-up tombstone that no cut has passed, each with the end of its piece.
@@ -43,7 +47,12 @@ pub(super) fn flaw_of(key: &Key, has_made_up: bool) -> Fact {
 
 impl Intake {
     pub fn new(staged: Staged, writer: Writer) -> Arc<Self> {
-        Arc::new(Self { staged, writer: writer.into(), has_more: Notify::new(), made_up: Default::default() })
+        let (barred_epochs, has_more, made_up) = Default::default();
+        Arc::new(Self { staged, writer: writer.into(), barred_epochs, has_more, made_up })
+    }
+
+    pub fn barred_epochs(&self) -> MutexGuard<'_, BTreeMap<Uuid, Option<LeaderEpoch>>> {
+        self.barred_epochs.lock().expect("nobody panics with the lock")
     }
 
     pub fn writer(&self) -> MutexGuard<'_, Writer> {
@@ -81,6 +90,12 @@ impl Intake {
     }
 
     fn route(&self, Piece { key, from, batches, is_thinned }: &Piece) -> Outcome<Route> {
+        let barred = self.barred_epochs().get(&key.topic.source_id).copied().flatten();
+        if barred.is_some_and(|first| {
+            batches.headers().any(|it| first <= it.leader_epoch() && !Skip::is_placeholder(it))
+        }) {
+            return Err(OF_A_DRILL.into());
+        }
         let has_gap = *is_thinned || batches.has_gaps(*from) || batches.headers().any(is_stand_in);
         let entries = batches.each().filter_map(Entry::of).collect();
         let route = self.tell(key, |writer, place| {

@@ -153,6 +153,7 @@ impl Session {
     async fn adopt(&self, plan: Plan) -> Rc<Plan> {
         let plan = Rc::new(plan);
         self.intake.staged.learn(&plan.target);
+        self.intake.barred_epochs().extend(plan.barred_epochs());
         for (key, end) in self.flow.source_ends() {
             self.intake.tell(&key, |writer, place| writer.handle_source_end(place, end));
         }
