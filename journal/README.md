@@ -24,6 +24,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [histories](histories.md): logs note who wrote each epoch, and leader epochs never fall.
 - [admission-by-delivery](admission-by-delivery.md): a broker takes in what each follower confirms, and why answers alone tell too late of a narrow link.
 - [catching-up](catching-up.md): old data travels as ranges, straight into segments, at a pace that writers set.
+- [cost-of-a-fence](cost-of-a-fence.md): the controller's work for a rack's loss and return takes milliseconds, and what now goes first.
 - [returning-rack](returning-rack.md): a rack registers together and rejoins link by link, and the pace no longer learns its own harm.
 - [moves-by-bytes](moves-by-bytes.md): moves are bounded by bytes, leaders by a share, and the scrub by a deadline.
 - [read-path](read-path.md): a fetch loads only what it will serve.
@@ -223,6 +224,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [fetch-sessions](fetch-sessions.md): I/O threads answer tailing consumers from pushed views, and how a view passes the read barrier.
 - [connection-owner](connection-owner.md): one close, one profile of the client, and one table of delayed requests.
 - [test-pool](test-pool.md): one build and one pool for all tests, admitted by the cores that they declare.
+- [second-reading-of-the-older-lists-fixes](second-reading-of-the-older-lists-fixes.md): which replaced tests were as strict, and four proofs that a bug cannot be mended.
 - [cases-that-failed-now-and-then](cases-that-failed-now-and-then.md): each had a race of its own, and none was starved.
 - [steady-tests](steady-tests.md): why tests failed now and then, and every run of the whole suite since.
 - [cost-of-the-fixes](cost-of-the-fixes.md): a rack's loss before and after the round of bug fixes.

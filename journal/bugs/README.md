@@ -3,7 +3,7 @@
 Each has a file that tells how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. A bug's kind is (A) lost data, (B) a wrong answer,
 (C) a crash or hang, (D) a security hole, or (E) another broken promise. What is left of each is under [Known issues](../../docs/known-issues.md).
 
-## Fixed (958)
+## Fixed (960)
 
 - **Lost data:** [a-seed-outvotes-a-survivor](a-seed-outvotes-a-survivor.md), [abandoned-request](abandoned-request.md),
   [another-kafka-brokers-retention-empties-the-copy](another-kafka-brokers-retention-empties-the-copy.md),
@@ -398,6 +398,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [killed-follower-strands-kafkajs](killed-follower-strands-kafkajs.md), [large-poll-is-never-acknowledged](large-poll-is-never-acknowledged.md),
   [last-records-wait-for-each-open-transaction](last-records-wait-for-each-open-transaction.md),
   [late-heartbeat-undoes-a-later-subscription](late-heartbeat-undoes-a-later-subscription.md),
+  [late-messages-put-off-elections-after-an-adoption](late-messages-put-off-elections-after-an-adoption.md),
   [late-replica-of-a-newly-tiered-topic-needs-the-store](late-replica-of-a-newly-tiered-topic-needs-the-store.md),
   [leader-of-two-copies-stalls-again-and-again](leader-of-two-copies-stalls-again-and-again.md), [leftovers-hide-an-object](leftovers-hide-an-object.md),
   [librdkafka-hangs-after-a-blackout](librdkafka-hangs-after-a-blackout.md), [lone-successor-never-compacts](lone-successor-never-compacts.md),
@@ -572,12 +573,13 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [lists-fail-in-a-clean-restart](lists-fail-in-a-clean-restart.md), [locked-status-after-blackout](locked-status-after-blackout.md),
   [login-test-is-weaker](login-test-is-weaker.md), [lone-replica-hides-the-tail](lone-replica-hides-the-tail.md), [long-probation](long-probation.md),
   [long-silent-voter-cannot-stand-in](long-silent-voter-cannot-stand-in.md), [long-tail-is-not-calm](long-tail-is-not-calm.md),
-  [long-visits-in-a-row](long-visits-in-a-row.md), [mended-damage-goes-untold](mended-damage-goes-untold.md),
-  [mended-damage-is-not-shown](mended-damage-is-not-shown.md), [mirrored-gap-outdates-a-copy](mirrored-gap-outdates-a-copy.md),
-  [mirrored-producer-ids-collide](mirrored-producer-ids-collide.md), [missed-raise-refuses-transactions](missed-raise-refuses-transactions.md),
-  [monitor-makes-a-promotion-refuse](monitor-makes-a-promotion-refuse.md), [monitor-rewinds-a-transactional-member](monitor-rewinds-a-transactional-member.md),
-  [move-ends-below-minimum](move-ends-below-minimum.md), [narrow-link-is-found-late](narrow-link-is-found-late.md),
-  [needed-follower-yet-healthy](needed-follower-yet-healthy.md), [needless-hang-ups](needless-hang-ups.md), [never-catches-up](never-catches-up.md),
+  [long-visits-in-a-row](long-visits-in-a-row.md), [maintenance-stops-a-mirror-that-does-not-need-it](maintenance-stops-a-mirror-that-does-not-need-it.md),
+  [mended-damage-goes-untold](mended-damage-goes-untold.md), [mended-damage-is-not-shown](mended-damage-is-not-shown.md),
+  [mirrored-gap-outdates-a-copy](mirrored-gap-outdates-a-copy.md), [mirrored-producer-ids-collide](mirrored-producer-ids-collide.md),
+  [missed-raise-refuses-transactions](missed-raise-refuses-transactions.md), [monitor-makes-a-promotion-refuse](monitor-makes-a-promotion-refuse.md),
+  [monitor-rewinds-a-transactional-member](monitor-rewinds-a-transactional-member.md), [move-ends-below-minimum](move-ends-below-minimum.md),
+  [narrow-link-is-found-late](narrow-link-is-found-late.md), [needed-follower-yet-healthy](needed-follower-yet-healthy.md),
+  [needless-hang-ups](needless-hang-ups.md), [never-catches-up](never-catches-up.md),
   [new-connections-are-refused-after-a-fence](new-connections-are-refused-after-a-fence.md), [newcomer-is-taken-for-a-copy](newcomer-is-taken-for-a-copy.md),
   [object-alarm-outlasts-short-epochs](object-alarm-outlasts-short-epochs.md), [old-binary-opens-a-raised-folder](old-binary-opens-a-raised-folder.md),
   [old-handshake-cannot-log-in](old-handshake-cannot-log-in.md), [older-object-keeps-records-before-its-base](older-object-keeps-records-before-its-base.md),
@@ -700,13 +702,12 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [restless-producer-of-kafka-stops-cuts](restless-producer-of-kafka-stops-cuts.md),
   [slow-journal-costs-a-follower-its-place](slow-journal-costs-a-follower-its-place.md), [stock-clients-wait-a-minute](stock-clients-wait-a-minute.md).
 
-## No test shows these yet (19)
+## No test shows these yet (18)
 
 - **Wrong answers:** [follower-of-a-deposed-leader-keeps-a-joined-write](follower-of-a-deposed-leader-keeps-a-joined-write.md),
   [replicas-of-0-4-0-stay-wrong](replicas-of-0-4-0-stay-wrong.md).
 - **Crashes and hangs:** [groups-stand-amid-dense-faults](groups-stand-amid-dense-faults.md),
   [groups-wait-long-under-repeated-faults](groups-wait-long-under-repeated-faults.md),
-  [late-messages-put-off-elections-after-an-adoption](late-messages-put-off-elections-after-an-adoption.md),
   [returned-rack-stays-behind-at-full-size](returned-rack-stays-behind-at-full-size.md), [starved-writes-expire](starved-writes-expire.md),
   [transactions-of-librdkafka-fail-untraced](transactions-of-librdkafka-fail-untraced.md).
 - **Security holes:** [flood-sidelines-a-broker](flood-sidelines-a-broker.md).
