@@ -3,7 +3,7 @@
 Each has a file that tells how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. A bug's kind is (A) lost data, (B) a wrong answer,
 (C) a crash or hang, (D) a security hole, or (E) another broken promise. What is left of each is under [Known issues](../../docs/known-issues.md).
 
-## Fixed (960)
+## Fixed (961)
 
 - **Lost data:** [a-seed-outvotes-a-survivor](a-seed-outvotes-a-survivor.md), [abandoned-request](abandoned-request.md),
   [another-kafka-brokers-retention-empties-the-copy](another-kafka-brokers-retention-empties-the-copy.md),
@@ -607,7 +607,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [restore-lets-a-producer-make-its-topic](restore-lets-a-producer-make-its-topic.md), [restore-names-no-share-group](restore-names-no-share-group.md),
   [retired-address-admitted](retired-address-admitted.md), [retry-of-an-erased-batch-is-refused](retry-of-an-erased-batch-is-refused.md),
   [returning-coordinator-fails-commits-of-kafkajs](returning-coordinator-fails-commits-of-kafkajs.md),
-  [returning-leader-hangs-up-for-ever](returning-leader-hangs-up-for-ever.md), [revoked-fetch](revoked-fetch.md),
+  [returning-leader-hangs-up-for-ever](returning-leader-hangs-up-for-ever.md),
+  [reverted-machine-keeps-a-floating-address](reverted-machine-keeps-a-floating-address.md), [revoked-fetch](revoked-fetch.md),
   [right-timestamps-are-refused](right-timestamps-are-refused.md), [rivals-both-make-way](rivals-both-make-way.md),
   [runbook-waits-for-ever](runbook-waits-for-ever.md), [searches-by-time-take-the-data-thread](searches-by-time-take-the-data-thread.md),
   [second-java-tool-is-refused-its-deletion](second-java-tool-is-refused-its-deletion.md), [seed-name-is-gone](seed-name-is-gone.md),
@@ -702,7 +703,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [restless-producer-of-kafka-stops-cuts](restless-producer-of-kafka-stops-cuts.md),
   [slow-journal-costs-a-follower-its-place](slow-journal-costs-a-follower-its-place.md), [stock-clients-wait-a-minute](stock-clients-wait-a-minute.md).
 
-## No test shows these yet (18)
+## No test shows these yet (19)
 
 - **Wrong answers:** [follower-of-a-deposed-leader-keeps-a-joined-write](follower-of-a-deposed-leader-keeps-a-joined-write.md),
   [replicas-of-0-4-0-stay-wrong](replicas-of-0-4-0-stay-wrong.md).
@@ -715,7 +716,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [erasure-behind-a-damaged-bundle-is-late](erasure-behind-a-damaged-bundle-is-late.md), [folder-outgrows-its-records](folder-outgrows-its-records.md),
   [follower-leaves-as-its-leader-is-demoted](follower-leaves-as-its-leader-is-demoted.md),
   [four-tests-fail-on-a-starved-machine](four-tests-fail-on-a-starved-machine.md), [leader-that-two-cannot-reach-stays](leader-that-two-cannot-reach-stays.md),
-  [rare-seeds-stall](rare-seeds-stall.md), [three-cases-failed-once-on-a-busy-machine](three-cases-failed-once-on-a-busy-machine.md),
+  [rare-seeds-stall](rare-seeds-stall.md), [reverted-broker-without-a-vote-keeps-an-address](reverted-broker-without-a-vote-keeps-an-address.md),
+  [three-cases-failed-once-on-a-busy-machine](three-cases-failed-once-on-a-busy-machine.md),
   [uncommitted-batch-stays-in-a-shared-file](uncommitted-batch-stays-in-a-shared-file.md).
 
 ## Faults of client libraries (6)
